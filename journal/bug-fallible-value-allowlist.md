@@ -1,6 +1,6 @@
 # The allowlist for materialized values was too narrow, and had two gaps
 
-**Found by** an independent model tester, in the [fix for materialized columns](bug-unread-materialized-column.md).
+**Found by** an independent model tester, in the [fix for materialized columns](bug-unread-materialized-column.md). The allowlist has since been deleted.
 
 **Symptoms.** A `WITH` query with two references called `to_char` or `split_part`. A check lost its view, a large update could not be staged, and both were refused with `contention`.
 Conversely, an unread value from `LATERAL (VALUES (require_funds(balance - 10)))` was not evaluated, and a negative balance landed. So did an unread `doc - 'k'` on a JSON scalar.

@@ -11,10 +11,9 @@ Plain SQL failed with `23503`. `shadow` landed the orphan.
 
 **The same mistake elsewhere.** A second update of any column checks the reference, and so fails on an orphan that a `NOT VALID` key tolerates. Such an update now has a guard too, which declines `shadow`.
 
-**Cost.** A change that updates a table with a `NOT VALID` foreign key more than once searches the parent for each written row, and cannot use `shadow` if the role cannot read that parent. The time is not measured.
+**Cost.** A change that updates a table with a foreign key more than once searches the parent for each written row, and cannot use `shadow` if the role cannot read that parent. The time is not measured.
 
-**What remains.** An orphan under a validated key, which needs disabled triggers or replica mode, does not stop two updates of its other columns. They create no new orphan. `TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked` is an expected failure.
-
-**Failed attempt.** The same guard for validated keys found that orphan, but denied `shadow` to a valid change whose role cannot read the parent (`TestTwoUpdatesNeedNoPrivilegeOnTheParentOfAValidatedKey`). It was reverted.
+**Validated keys.** A write with disabled triggers can leave an orphan under a validated key too. Exempting those keys kept `shadow` for a role that cannot read the parent, but landed a change that plain SQL rejects (`TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked`).
+Declining every second update of a table with a foreign key would also be right, but would exclude most files with two statements or a counter trigger. The guard therefore covers every key.
 
 **Tests.** All four cases of `TestUnchangedReferenceOfARowThatIsUpdatedTwiceIsChecked` failed first. `TestOrphanThatPostgreSQLDoesNotCheckLands` has changes that must still land.

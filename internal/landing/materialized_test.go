@@ -18,6 +18,8 @@ func TestSlowStatementEvaluatesEveryValueOfAMaterializedQuery(t *testing.T) {
 		"locking clause": `WITH c AS (` + querySQL + ` FOR UPDATE) ` + insertSQL,
 		"two references": `WITH c AS (` + querySQL + `) ` + insertSQL + ` JOIN c other USING (id)`,
 		"excluded row":   `WITH c AS MATERIALIZED (` + querySQL + `) UPDATE ledger SET amount = amount + quotient FROM c WHERE c.id = account_id AND c.id <> 7`,
+		"overflow":       `WITH c AS MATERIALIZED (SELECT id, 1 - balance + 9223372036854775807 FROM accounts WHERE id < 10) ` + insertSQL,
+		"condition":      `WITH c AS MATERIALIZED (SELECT id FROM accounts WHERE id < 10 AND 10000 / balance > 0) ` + insertSQL + ` WHERE id <> 7`,
 		"after a write": `WITH written AS (UPDATE accounts SET status = status || '!' WHERE id < 10 RETURNING id, balance),
 			c AS MATERIALIZED (SELECT id, 1 / balance AS quotient FROM written) ` + insertSQL,
 	} {

@@ -28,9 +28,9 @@ func TestExponentialExpansionOfCommonTablesIsUnsupported(t *testing.T) {
 		{part + strings.Repeat(` UNION ALL `+part, 24), 1, true},
 		{`SELECT id, balance + 1 AS balance FROM previous`, 30, true},
 	} {
-		sql := `WITH level_0 AS (SELECT id, balance FROM accounts)`
+		sql := `WITH level_0 AS NOT MATERIALIZED (SELECT id, balance FROM accounts)`
 		for index := range test.depth {
-			sql += fmt.Sprintf(`, level_%d AS (%s)`, index+1, strings.ReplaceAll(test.level, "previous", fmt.Sprint("level_", index)))
+			sql += fmt.Sprintf(`, level_%d AS NOT MATERIALIZED (%s)`, index+1, strings.ReplaceAll(test.level, "previous", fmt.Sprint("level_", index)))
 		}
 		analysis, err := relational.Analyze(t.Context(), connection, fmt.Sprintf(`%s SELECT sum(balance) FROM level_%d`, sql, test.depth))
 		if err == nil {
@@ -45,42 +45,24 @@ func TestExponentialExpansionOfCommonTablesIsUnsupported(t *testing.T) {
 	}
 }
 
-func TestOnlyMaterializedValuesThatCanRaiseAreUnsupported(t *testing.T) {
+func TestMaterializedQueriesAreNotInlined(t *testing.T) {
 	t.Parallel()
 	connection := connectToAccounts(t)
-	const quotients = ` (SELECT id, 1 / balance AS quotient FROM accounts) `
-	statements := map[string]bool{
-		`WITH c AS MATERIALIZED (SELECT array_agg(id ORDER BY id) FROM accounts) TABLE c`:          false,
-		`WITH c AS` + quotients + `SELECT id FROM c`:                                               false,
-		`WITH c AS NOT MATERIALIZED` + quotients + `SELECT id FROM c JOIN c other USING (id)`:      false,
-		`WITH c AS` + quotients + `SELECT id FROM c JOIN c other USING (id)`:                       true,
-		`WITH c AS` + quotients + `, copied AS MATERIALIZED (TABLE c) SELECT id FROM copied`:       true,
-		`WITH c AS MATERIALIZED (SELECT * FROM` + quotients + `q) SELECT id FROM c WHERE id > 100`: true,
-	}
-	for value, canRaise := range map[string]bool{
-		`balance * 1.5 / 100`: false, `balance % 2`: false, `coalesce(balance, 0)::text LIKE '1%'`: false,
-		`date_trunc('day', now())::date`: false, `(SELECT count(*)::int FROM accounts o WHERE o.id < a.id)`: false,
-		`to_char(now(), 'YYYY-MM')`: false, `split_part(id::text, '-', 1)`: false, `substring(id::text FROM 1 FOR 2)`: false,
-		`replace(id::text, '1', '2')`: false, `now() AT TIME ZONE 'UTC'`: false, `jsonb_build_object('id', id)`: false, `balance - 1`: false,
-		`to_char(id, id::text)`: true, `split_part('a', '-', id::int)`: true, `split_part(id::text, '-', 0)`: true, `substr(id::text, 1, -1)`: true,
-		`now() AT TIME ZONE id::text`: true, `jsonb_build_object(balance, id)`: true, `to_jsonb(balance) - 'key'`: true,
-		`id % balance`: true, `sqrt(balance)`: true, `(balance || '')::int`: true, `(SELECT o.id FROM accounts o WHERE o.balance = a.balance)`: true,
+	const query = ` (SELECT id, balance + 1 AS total FROM accounts) `
+	for sql, isRejected := range map[string]bool{
+		`WITH c AS` + query + `SELECT id FROM c`:                                           false,
+		`WITH c AS NOT MATERIALIZED` + query + `SELECT id FROM c JOIN c other USING (id)`:  false,
+		`WITH unused AS MATERIALIZED` + query + `SELECT id FROM accounts`:                  false,
+		`WITH RECURSIVE c (n) AS (SELECT 1 UNION SELECT n + 1 FROM c WHERE n < 3) TABLE c`: false,
+		`WITH c AS MATERIALIZED` + query + `SELECT id FROM c`:                              true,
+		`WITH c AS (SELECT id FROM accounts FOR UPDATE) SELECT id FROM c`:                  true,
+		`WITH c AS` + query + `SELECT id FROM c JOIN c other USING (id)`:                   true,
+		`SELECT count(*) FROM (WITH c AS MATERIALIZED` + query + `TABLE c) q`:              true,
 	} {
-		statements[`WITH c AS MATERIALIZED (SELECT id, `+value+` AS value FROM accounts a) SELECT id FROM c`] = canRaise
-	}
-	for source, canRaise := range map[string]bool{
-		`(VALUES (1 / balance))`: true, `sqrt(balance)`: true, `generate_series(1, 2, balance)`: true,
-		`(VALUES (balance + 1))`: false, `generate_series(1, balance)`: false, `unnest(ARRAY[id, balance])`: false,
-	} {
-		statements[`WITH c AS MATERIALIZED (SELECT id, value FROM accounts, LATERAL `+source+` v (value)) SELECT id FROM c`] = canRaise
-	}
-	for sql, isRejected := range statements {
 		_, err := relational.Analyze(t.Context(), connection, sql)
-		t.Run(sql, func(t *testing.T) {
-			require.Equal(t, isRejected, relational.NeedsMaterialization(err), err)
-			if !isRejected {
-				require.NoError(t, err)
-			}
-		})
+		require.Equal(t, isRejected, relational.NeedsMaterialization(err), sql)
+		if !isRejected {
+			require.NoError(t, err, sql)
+		}
 	}
 }

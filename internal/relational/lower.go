@@ -31,8 +31,6 @@ type lowerer struct {
 	commonTableReferences []operator
 	// statements has the bound statement, and the query of each view that has been lowered.
 	statements []*pg.Node
-	// fallibleValueCount increases with each use of a select list that can raise an error.
-	fallibleValueCount int
 }
 
 // reject ends the lowering with an [*UnsupportedError], which catchRejection returns.

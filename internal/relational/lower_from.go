@@ -171,22 +171,7 @@ func (s *scope) addCommonTables(clause *pg.WithClause) *scope {
 			reject("a forward reference in WITH RECURSIVE")
 		}
 		current = current.newChild()
-		lowerOnce := sync.OnceValues(func() (relationPlan, bool) {
-			initialCount := s.lowerer.fallibleValueCount
-			shared := definitionScope.lowerCommonTable(node, clause.Recursive)
-			isFallible := s.lowerer.fallibleValueCount > initialCount
-			if isFallible && s.lowerer.isMaterialized(table) {
-				reject(fallibleValueConstruct)
-			}
-			return shared, isFallible
-		})
-		current.commonTables[table.Ctename] = func() relationPlan {
-			shared, isFallible := lowerOnce()
-			if isFallible {
-				s.lowerer.fallibleValueCount++
-			}
-			return shared
-		}
+		current.commonTables[table.Ctename] = sync.OnceValue(func() relationPlan { return definitionScope.lowerCommonTable(node, clause.Recursive) })
 	}
 	return current.newChild()
 }
@@ -215,6 +200,9 @@ func (s *scope) lowerCommonTable(node *pg.Node, mayBeRecursive bool) relationPla
 		added := []string{table.SearchClause.GetSearchSeqColumn(), table.CycleClause.GetCycleMarkColumn(), table.CycleClause.GetCyclePathColumn()}
 		added = filterSlice(added, func(name string) bool { return name != "" })
 		return s.lowerOpaque(whole, append(applyAliases(listOutputNames(query), table.Aliascolnames), added...))
+	}
+	if s.lowerer.isMaterialized(table) {
+		reject(materializedQueryConstruct)
 	}
 	result := s.lowerRelation(query)
 	result.names = applyAliases(result.names, table.Aliascolnames)

@@ -40,9 +40,6 @@ func listOutputNames(query *pg.SelectStmt) []string {
 // lowerRangeFunction relies on bound SQL naming all columns of a function in FROM.
 func (s *scope) lowerRangeFunction(element *pg.Node) relationPlan {
 	function := element.GetRangeFunction()
-	if hasNode[*pg.ColumnRef](element) && syntax.Contains(element, s.isFallible) {
-		s.lowerer.fallibleValueCount++
-	}
 	names := mapSlice(function.Coldeflist, func(node *pg.Node) string { return node.GetColumnDef().Colname })
 	return s.lowerOpaque(newSelectAll(element), applyAliases(names, function.Alias.GetColnames()))
 }

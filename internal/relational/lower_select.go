@@ -64,7 +64,6 @@ func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 			whole = s.addCommonTables(query.WithClause).lowerGroupingSets(query)
 		}
 		if whole.plan == nil {
-			s.countFallibleValues(query)
 			whole = s.lowerOpaque(query, listOutputNames(query))
 		}
 		return queryPlan{source: whole.plan, names: listOutputNames(query), values: listColumnValues(whole.columns)}
@@ -155,7 +154,6 @@ func (s *scope) lowerSource(query *pg.SelectStmt) operator {
 // lowerBlock lowers the other clauses of query over source, for the grouping set groupNodes.
 // The expressions in absentNodes belong only to other sets.
 func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, absentNodes []*pg.Node) queryPlan {
-	s.countFallibleValues(query)
 	current := &block{input: source, inputColumns: source.listColumns(), windowClause: query.WindowClause}
 	groupColumns := unite(mapSlice(groupNodes, func(node *pg.Node) *column { return current.groupInputs.addNode(s, node, current.inputColumns) }))
 	nulls := mapSlice(absentNodes, func(node *pg.Node) definition {

@@ -158,7 +158,7 @@ func (g *generator) drawQuery(depth int) string {
 	case 0, 1:
 		return "(" + g.drawQuery(depth-1) + ") " + g.choose("UNION", "EXCEPT", "INTERSECT") + g.choose("", " ALL") + " (" + g.drawQuery(depth-1) + ")"
 	case 2:
-		return "WITH shared (id, a, b) AS (" + g.drawQuery(depth-1) + ") SELECT x.id, y.a, y.b FROM shared x LEFT JOIN shared y ON " + g.drawColumn("x") + " = " + g.drawColumn("y")
+		return "WITH shared (id, a, b) AS NOT MATERIALIZED (" + g.drawQuery(depth-1) + ") SELECT x.id, y.a, y.b FROM shared x LEFT JOIN shared y ON " + g.drawColumn("x") + " = " + g.drawColumn("y")
 	}
 	from, aliases := g.drawJoin(depth)
 	clauses := " FROM " + from + " WHERE " + g.drawCondition(depth, aliases...)

@@ -86,7 +86,6 @@ SELECT json_build_object(
         'is_match_full', confmatchtype = 'f',
         'is_deferrable', condeferrable,
         'is_deferred', condeferred,
-        'is_valid', convalidated,
         'condition', conditions[1],
         'parent_condition', conditions[2]) ORDER BY k.oid)
     FROM pg_constraint k, LATERAL (SELECT ARRAY(

@@ -36,7 +36,6 @@ type foreignKey struct {
 	IsMatchFull    bool     `json:"is_match_full"`
 	IsDeferrable   bool     `json:"is_deferrable"`
 	IsDeferred     bool     `json:"is_deferred"`
-	IsValid        bool     `json:"is_valid"`
 	// Condition is true if the row "child" references the row "parent". It has the
 	// constraint's own operators, and is empty if the columns' collations differ.
 	Condition string `json:"condition"`
@@ -184,7 +183,7 @@ func (p *planner) addReferenceGuards(ctx context.Context, position int) error {
 	for _, t := range slices.Clone(p.tables) {
 		for _, key := range t.facts.ForeignKeys {
 			var written []piece
-			if t.assignsReference(key, position) || (!key.IsValid && p.canUpdateAgain(t, position)) {
+			if t.assignsReference(key, position) || p.canUpdateAgain(t, position) {
 				written = append(written, piece{table: t, relation: relationNew})
 			}
 			for _, added := range t.fragments {
@@ -248,7 +247,7 @@ func (p *planner) addReferenceGuard(ctx context.Context, children piece, key for
 			orphans += fmt.Sprintf(` AND NOT EXISTS (SELECT FROM %s parent WHERE parent.%s = child.%[2]s AND %s)`, pieces[siblingIndex].formatRows(w), originColumn, key.Condition)
 		}
 		// PostgreSQL omits the check only if a transaction's first update of a row keeps the reference,
-		// which a key that is NOT VALID allows to be wrong.
+		// which can be wrong under a key that is NOT VALID, or after a write with disabled triggers.
 		isChecked := "true"
 		if children.fragment == nil {
 			isChecked = w.expand(t, `NOT EXISTS (SELECT FROM {table} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)

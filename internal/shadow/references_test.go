@@ -69,12 +69,12 @@ func TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked(t *testing.T) {
 	f.write(`UPDATE items SET value = 1 WHERE id = 7`)
 	_, err := f.Connect(t).Exec(t.Context(), appendNoteSQL+appendNoteSQL)
 	require.ErrorContains(t, err, "SQLSTATE 23503")
-	f.requireLanded(current)
-	t.Skip("expected failure: the change lands, but plain SQL fails for the existing orphan")
+	_, err = f.finish(current)
+	require.ErrorContains(t, err, "whose row in public.teams does not exist")
 }
 
-func TestTwoUpdatesNeedNoPrivilegeOnTheParentOfAValidatedKey(t *testing.T) {
+func TestTwoUpdatesAreNotStagedWithoutPrivilegeOnTheParent(t *testing.T) {
 	f := startScenario(t, scenario{schema: teamsSQL + `ALTER TABLE items ADD FOREIGN KEY (team_id) REFERENCES teams;`})
 	f.Exec(t, `ALTER TABLE teams OWNER TO postgres; REVOKE ALL ON teams FROM `+installtest.AppRole)
-	f.requireLanded(f.stage(f.submit(incrementSQL + incrementSQL)))
+	require.NotNil(t, f.rehearse(incrementSQL+incrementSQL).Evidence.Shadow.Obstacle)
 }
