@@ -58,6 +58,8 @@ func DefaultConfig() Config {
 	}
 }
 
+func (c Config) getMinFreeBytes() int64 { return int64(c.MinFreeGigabytes * 1e9) }
+
 // Validate reports every value that is out of range.
 func (c Config) Validate() error {
 	var problems []error

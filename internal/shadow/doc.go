@@ -34,4 +34,6 @@
 //     runner session has computed the same.
 //  7. The swap does not rely on 2 or on the event triggers alone. Under its locks, the catalog must
 //     have the objects that were staged, and the row counts of each table and its copy must agree.
+//  8. A consumer that polls a table misses no changed row. A transaction that began at the staged time
+//     is open until the swap has committed, and each changed row is rewritten after the swap.
 package shadow

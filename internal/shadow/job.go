@@ -57,6 +57,10 @@ type job struct {
 	violationCount   int
 	// progress is what an earlier server has done of the job.
 	progress progress
+	// clock began at plan.now. It stays open only if needsClock is true.
+	clock        *clockTransaction
+	needsClock   bool
+	hasLostClock bool
 	// hasStagedRange is true once this start has committed a range.
 	hasStagedRange atomic.Bool
 	// findings is nil unless the job is a comparison on a branch. Its id is then 0.
@@ -322,7 +326,10 @@ func (j *job) hasLostSession() bool {
 }
 
 // isResumable is false if progress_J lacks a part of the job's state: a mirror's writes, or the rows for undo.
-func (j *job) isResumable() bool { return !j.mirror.isNeeded && !j.request.AuthorResult.HasAllRows }
+// It is also false if the staged rows need a new time.
+func (j *job) isResumable() bool {
+	return !j.mirror.isNeeded && !j.request.AuthorResult.HasAllRows && !j.hasLostClock
+}
 
 // close ends the job's sessions, and leaves its objects to the cleanup. The proposal's next start can
 // adopt those of a resumable job if isInterrupted is true, ctx has ended or the lease is lost.

@@ -10,6 +10,13 @@ import (
 
 // buildPlan makes the plan for the primary's schema, and sets j.dependencies.
 func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
+	if !j.progress.isAdopted() {
+		err := j.clock.begin(ctx, j.stager)
+		if err != nil {
+			return err
+		}
+		j.progress.now = j.clock.startedAt
+	}
 	evidence := j.request.Evidence
 	j.dependencies = execution.Dependencies{ObjectOIDs: slices.Clone(evidence.Dependencies.ObjectOIDs)}
 	// The objects are known only after planning, and their version must be read before it.
@@ -28,7 +35,7 @@ func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
 	if !evidence.Shadow.IsCompared || j.expected.isOutdated {
 		j.startComparison()
 	}
-	return nil
+	return j.chooseClock(ctx)
 }
 
 func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
@@ -38,13 +45,6 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 		return err
 	}
 	evidence := j.request.Evidence
-	now := j.progress.now
-	if !j.progress.isAdopted() {
-		err = connection.QueryRow(ctx, selectNowSQL).Scan(&now)
-	}
-	if err != nil {
-		return err
-	}
 	isCurrent, err := session.Matches(ctx, evidence.Dependencies)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	if !j.needsAllLeaves {
 		expected.accessedOIDs = evidence.AccessedTables
 	}
-	j.plan, err = newPlan(ctx, connection, program, expected, now, j.stager.Config)
+	j.plan, err = newPlan(ctx, connection, program, expected, j.progress.now, j.stager.Config)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ type Landing struct {
 	restarts restartHistory
 	// lastOverload is nil unless the last job ended with errOverload.
 	lastOverload *load.OverloadDetector
+	clock        clockTransaction
 	// needsAllLeaves is true once a job has ended with errMissingLeaf.
 	needsAllLeaves bool
 	// comparison is nil unless the rehearsal left that to the landing.
@@ -171,6 +172,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 			return err
 		}
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves}
+		l.job.clock = &l.clock
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
 		l.job.stopStaging = stopStaging
@@ -287,6 +289,7 @@ func (l *Landing) Close(ctx context.Context) {
 	if l.job != nil {
 		l.job.close(ctx, false)
 	}
+	l.clock.close(ctx)
 	l.stopComparison()
 	if l.hasClaim {
 		l.stager.claims.releaseClaim(l.request.Evidence.Shadow.WrittenTables)

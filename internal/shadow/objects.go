@@ -56,6 +56,9 @@ func (j *job) queueCopy(batch *pgx.Batch, t *table) {
 	for _, leaf := range t.leaves {
 		batch.Queue(`SELECT pgland_shadow.create_copy($1, $2::oid, $3)`, j.id, leaf.OID, t.Key)
 	}
+	if t.needsRewrite() {
+		batch.Queue(`SELECT pgland_shadow.create_rewrite_queue($1, $2::oid, $3)`, j.id, t.OID, t.Key)
+	}
 	filledOIDs, _ := t.listIndexes(j.progress.hasHotRow)
 	for _, oid := range filledOIDs {
 		batch.Queue(createIndexSQL, j.id, oid, t.enforcesIndex(oid), 0)

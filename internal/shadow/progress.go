@@ -28,7 +28,7 @@ const (
 	progressKeys   = "keys"
 )
 
-// progress is the state of an adopted job. A new one has only hasHotRow.
+// progress is the state of an adopted job. A new one has only now and hasHotRow.
 type progress struct {
 	now        time.Time
 	planDigest string

@@ -214,7 +214,7 @@ func (p *plan) buildLoads(s *script, w workspace) {
 	s.deferLoadedKeys = s.formatDeferral(w, `SELECT ROW(k.*)::text COLLATE "C" FROM `+keys+` k`)
 }
 
-// buildCounts makes the queries for the tally also record their results as the job's progress.
+// buildCounts makes the queries for the tally also record their results as the job's progress, and the keys to rewrite.
 func (s *script) buildCounts(w workspace) {
 	var writes []string
 	if s.isMirrored() {
@@ -231,6 +231,10 @@ func (s *script) buildCounts(w workspace) {
 		s.listWrites = fmt.Sprintf(`INSERT INTO pgland_shadow.progress_%d (kind, unit, table_oid, operation, hashes)
 			SELECT '%s', %d, * FROM (%s) q (table_oid, operation, hashes) WHERE hashes IS NOT NULL RETURNING table_oid, operation, hashes`,
 			w.jobID, progressWrites, s.number, s.listWrites)
+		enqueues := s.listKeyEnqueues(w)
+		if len(enqueues) > 0 {
+			s.listWrites = `WITH ` + strings.Join(enqueues, ", ") + ` ` + s.listWrites
+		}
 	}
 	s.listKeys = fmt.Sprintf(`WITH listed AS (SELECT array_agg(origin), array_agg(hashtextextended(origin, 0)) AS hashes FROM (SELECT ROW(k.*)::text COLLATE "C" FROM %s k) q (origin)),
 		recorded AS (INSERT INTO pgland_shadow.progress_%d (kind, unit, hashes) SELECT '%s', %d, hashes FROM listed WHERE hashes IS NOT NULL AND %t) TABLE listed`,

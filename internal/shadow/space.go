@@ -16,7 +16,7 @@ func (j *job) startSpaceMonitor(ctx context.Context) error {
 		return err
 	}
 	j.space = j.stager.Load.WatchSpace(ctx, load.SpaceRequest{
-		TableOIDs: j.listSwappedOIDs(), CopyBytes: j.estimateCopyBytes(j.request.AuthorResult), MinFreeBytes: int64(j.stager.Config.MinFreeGigabytes * 1e9),
+		TableOIDs: j.listSwappedOIDs(), CopyBytes: j.estimateCopyBytes(j.request.AuthorResult), MinFreeBytes: j.stager.Config.getMinFreeBytes(),
 	}, j.stager.Logger)
 	return j.space.GetRefusal()
 }

@@ -51,21 +51,32 @@ type Stager struct {
 	wake        chan struct{}
 	// detached wakes the second step of the cleanup.
 	detached chan struct{}
+	// swapped wakes the analysis of swapped tables.
+	swapped      chan struct{}
+	rewriteSlots *semaphore.Weighted
+	// runningRewrites has keys of the type rewrite.
+	runningRewrites sync.Map
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
 func Start(ctx context.Context, options Options) *Stager {
 	s := &Stager{Options: options, lifetime: ctx, copySlots: semaphore.NewWeighted(maxCopyingJobs), wake: make(chan struct{}, 1), detached: make(chan struct{}, 1)}
-	s.tasks.Go(func() { s.repeatCleanup(ctx, s.wake, true, s.detachJob) })
+	s.swapped = make(chan struct{}, 1)
+	s.rewriteSlots = semaphore.NewWeighted(maxRewritingTables)
+	s.tasks.Go(func() { s.repeatCleanup(ctx, s.swapped, needsAnalysisSQL, s.analyzeTables) })
+	s.tasks.Go(func() { s.repeatCleanup(ctx, s.wake, isAttachedSQL, s.detachJob) })
 	// Freeing large files is slow, and must not delay the removal of another job's triggers.
-	s.tasks.Go(func() { s.repeatCleanup(ctx, s.detached, false, s.dropJob) })
+	s.tasks.Go(func() { s.repeatCleanup(ctx, s.detached, canDropSQL, s.dropJob) })
 	return s
 }
 
 // Wait returns when the background tasks have ended. No landing may be open.
 func (s *Stager) Wait() { s.tasks.Wait() }
 
-func (s *Stager) wakeCleanup() { sendSignal(s.wake) }
+func (s *Stager) wakeCleanup() {
+	sendSignal(s.swapped)
+	sendSignal(s.wake)
+}
 
 func sendSignal(channel chan<- struct{}) {
 	select {

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -110,7 +111,7 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 	if s.needsMirror() {
 		return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "commands that keep their snapshot wait at each fence"}
 	}
-	if err := s.checkMirror(ctx); err != nil {
+	if err := cmp.Or(s.verifyClock(ctx), s.checkMirror(ctx)); err != nil {
 		return err
 	}
 	if s.mirror.isNeeded && !s.mirror.isRunning() {
@@ -198,6 +199,7 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 		return err
 	}
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
+	s.extendClock(ctx, batch)
 	s.queueEarlyInserts(batch)
 	for round := range 2 {
 		isLarge := int64(s.queueEffects(batch, transaction, round == 0)) > s.limits.maxRoundKeys
@@ -323,6 +325,9 @@ func (s *swap) QueueSwap(batch *pgx.Batch, transaction *execution.Transaction) {
 	}
 	batch.Queue(swapSQL, s.id, s.secret, stagedAt, false)
 	transaction.QueueLateWriteCheck(batch)
+	if s.needsClock {
+		batch.Queue(requireClockSQL)
+	}
 	batch.Queue(finishSwapSQL, s.listYieldKeywords()).QueryRow(func(row pgx.Row) error {
 		return s.countYield(row.Scan(nil))
 	})

@@ -90,6 +90,8 @@ BEGIN
        OR EXISTS (SELECT FROM pg_publication_namespace, pg_class c
                   WHERE pnpubid = p.oid AND (c.oid = ANY (lineage) AND pnnspid = c.relnamespace OR pnnspid = 'pgland_shadow'::regnamespace))) LIMIT 1),
     pgland_shadow.find_foreign_slot(),
+    pgland_shadow.find_lost_order(target),
+    (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.format_neutral_assignment(target) IS NULL),
     (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
     -- It lacks entries for existing duplicates, so a complete one would reject their updates.
     (SELECT format('index %s is invalid, but enforces uniqueness', indexrelid::regclass) FROM pg_index
@@ -102,6 +104,32 @@ BEGIN
     (SELECT format('index %s has an expression or a condition that uses a user-defined type', objid::regclass) FROM pg_depend
      WHERE classid = 'pg_class'::regclass AND objid = ANY (own_indexes) AND refclassid = 'pg_type'::regclass
        AND (SELECT typtype NOT IN ('e', 'b') OR typcategory = 'A' FROM pg_type WHERE oid = refobjid) LIMIT 1));
+END $$;
+
+-- Returns how well the order of the rows follows the first of column_numbers that has several values, from 0 to 1.
+-- It is NULL without statistics that the caller can read.
+CREATE OR REPLACE FUNCTION pgland_shadow.get_correlation(target regclass, column_numbers smallint[]) RETURNS real LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT abs(correlation) FROM unnest(column_numbers) WITH ORDINALITY entry (number, position), pg_attribute a, pg_class c, pg_namespace n, pg_stats s
+          WHERE attrelid = target AND attnum = number AND c.oid = target AND n.oid = relnamespace
+            AND (s.schemaname, s.tablename, s.attname) = (nspname, relname, a.attname) AND n_distinct <> 1 ORDER BY position LIMIT 1);
+END $$;
+
+-- A copy has its rows in the order of the key. This describes a BRIN index or a clustered index of the leaf
+-- table target that the rows now follow better than they follow the key. It ignores tables of less than 1,000 pages.
+CREATE OR REPLACE FUNCTION pgland_shadow.find_lost_order(target regclass) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_relation_size(target) < 1000 * current_setting('block_size')::bigint THEN
+    RETURN NULL;
+  END IF;
+  RETURN (
+    SELECT format('index %s relies on the order of its rows, and a copy has the order of the key', indexrelid::regclass)
+    FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam, unnest(indkey) number
+    WHERE indrelid = target AND (amname = 'brin' OR indisclustered AND number = indkey[0])
+      AND CASE number WHEN 0 THEN 1 ELSE pgland_shadow.get_correlation(target, ARRAY[number]) END - 0.1 > (
+        SELECT pgland_shadow.get_correlation(target, key.indkey::smallint[]) FROM pg_index key
+        WHERE key.indrelid = target AND key.indisunique ORDER BY key.indisprimary DESC, key.indisreplident DESC, key.indexrelid LIMIT 1)
+    LIMIT 1);
 END $$;
 
 -- Plugins other than pgoutput decode every table, without a publication.

@@ -241,12 +241,14 @@ END $$;
 
 -- Drops the remaining objects of a job that has no attachments. It locks no
 -- live table against readers or writers, so the time to unlink large files delays nobody.
+-- A job whose swapped rows are not rewritten yet keeps its row and its queues.
 CREATE OR REPLACE FUNCTION pgland_shadow.drop_job(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
 DECLARE
   statement text;
+  is_abandoned boolean := pgland_shadow.abandon_job(job);
+  is_rewriting boolean := NOT is_abandoned AND EXISTS (SELECT FROM pgland_shadow.rewrites WHERE job_id = job);
 BEGIN
-  PERFORM pgland_shadow.abandon_job(job);
   FOR statement IN
     SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc
     WHERE pronamespace = 'pgland_shadow'::regnamespace AND split_part(proname, '_', 2) = job::text
@@ -255,6 +257,7 @@ BEGIN
     UNION ALL
     SELECT format('DROP %s %s', CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, oid::regclass) FROM pg_class
     WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind IN ('r', 'p', 'S') AND NOT relispartition AND split_part(relname, '_', 2) = job::text
+      AND NOT (is_rewriting AND starts_with(relname, 'written_'))
   LOOP
     EXECUTE statement;
   END LOOP;
@@ -277,7 +280,8 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_class WHERE relname = renamed.new_name::name AND relnamespace = c.relnamespace);
   DELETE FROM pgland_shadow.mirrors WHERE job_id = job;
   DELETE FROM pgland_shadow.mirror_failures WHERE job_id = job;
-  DELETE FROM pgland_shadow.jobs WHERE id = job;
+  DELETE FROM pgland_shadow.relations WHERE job_id = job;
+  DELETE FROM pgland_shadow.jobs WHERE id = job AND NOT is_rewriting;
   -- A customer's DROP TABLE removes the attachments without detach_job.
   PERFORM pgland_shadow.update_export_wrapper(), pgland_shadow.update_dump_filters();
 END $$;

@@ -229,6 +229,14 @@ BEGIN
   END IF;
 END $$;
 
+-- Disables triggers, or restores their states. The caller does both in one transaction, so no other session sees them disabled.
+CREATE OR REPLACE FUNCTION pgland_shadow.switch_triggers(triggers pg_trigger[], is_enabled boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_trigger t SET tgenabled = CASE WHEN is_enabled THEN earlier.tgenabled ELSE 'D' END FROM unnest(triggers) earlier WHERE t.oid = earlier.oid;
+  PERFORM pgland.invalidate_table(tgrelid, -101) FROM unnest(triggers) GROUP BY tgrelid;
+END $$;
+
 -- Deletes the rows at locations in table_oids, which this transaction has inserted into root, and calls inserter, which
 -- runs as the job's role. The workspace has fired root's triggers and checked its foreign keys, so they are disabled
 -- meanwhile, which no other session sees. A foreign key to a table that is not swapped must still lock its rows.
@@ -246,8 +254,7 @@ BEGIN
   EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', root);
   disabled := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (tree) AND tgenabled <> 'D' AND (tgname = 'pgland_write' OR NOT starts_with(tgname, 'pgland_'))
     AND (tgfoid <> '"RI_FKey_check_ins"'::regproc OR coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) = ANY (pgland_shadow.list_roots(job, 'ACCESS SHARE'))));
-  UPDATE pg_trigger SET tgenabled = 'D' WHERE oid = ANY (ARRAY(SELECT oid FROM unnest(disabled)));
-  PERFORM pgland.invalidate_table(tgrelid, -101) FROM unnest(disabled) GROUP BY tgrelid;
+  PERFORM pgland_shadow.switch_triggers(disabled, false);
   FOR leaf IN SELECT DISTINCT unnest(table_oids) LOOP
     -- The role may lack the privilege to delete, and the planner can run the owner's code.
     IF leaf <> ALL (tree) OR pgland.execute_as((SELECT relowner FROM pg_class WHERE oid = leaf), format(
@@ -259,8 +266,7 @@ BEGIN
   END LOOP;
   EXECUTE format('SELECT %s', inserter);
   PERFORM pgland.require_system_search_path();
-  UPDATE pg_trigger t SET tgenabled = earlier.tgenabled FROM unnest(disabled) earlier WHERE t.oid = earlier.oid;
-  PERFORM pgland.invalidate_table(tgrelid, -101) FROM unnest(disabled) GROUP BY tgrelid;
+  PERFORM pgland_shadow.switch_triggers(disabled, true);
 END $$;
 
 -- Removes effects that this landing inserted before its last repair.

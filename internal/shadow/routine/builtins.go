@@ -45,7 +45,7 @@ func getCompiledTraits(called *function) (Traits, bool) {
 	case !isCompiled:
 		return Traits{}, false
 	case slices.Contains(valueGenerators, called.Name):
-		return Traits{GeneratesValues: true, UsesSequences: called.Name == "nextval"}, true
+		return Traits{GeneratesValues: true, UsesSequences: called.Name == "nextval", ReadsClock: called.Name == "clock_timestamp" || called.Name == "uuidv7"}, true
 	case called.IsBuiltIn && slices.Contains(clockFunctions, called.Name):
 		return Traits{UsesTime: true}, true
 	}

@@ -38,6 +38,8 @@ type Traits struct {
 	UsesTime bool
 	// GeneratesValues is true for random values, sequences and clock readings.
 	GeneratesValues bool
+	// ReadsClock is true for those that contain the time of the call.
+	ReadsClock bool
 	// UsesSequences is true for nextval, which also changes the session's state.
 	UsesSequences bool
 	// ReadsUser is true for CURRENT_USER and its equivalents.
@@ -63,6 +65,7 @@ func (t *Traits) describe() string {
 func (t *Traits) Add(other Traits) {
 	t.UsesTime = t.UsesTime || other.UsesTime
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
+	t.ReadsClock = t.ReadsClock || other.ReadsClock
 	t.UsesSequences = t.UsesSequences || other.UsesSequences
 	t.ReadsUser = t.ReadsUser || other.ReadsUser
 	t.HasImmutableReader = t.HasImmutableReader || other.HasImmutableReader
