@@ -32,6 +32,20 @@ func TestTableThatReceivesFewRowsIsNotCopied(t *testing.T) {
 	assert.Equal(t, "40001", sqlstate.GetCode(err), "a reader of the ledger without the landing")
 }
 
+// The checker must not count such a delete as drift.
+func TestOutdatedInsertIsWithdrawnInTheLandingsTransaction(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(fewCreditsChange))
+	f.beforeSwap = func() { f.write(`UPDATE accounts SET balance = 7 WHERE id <= 3`) }
+	result := f.requireLanded(current)
+
+	assert.Equal(t, "public.accounts 0 5000 0\npublic.ledger 4 0 0\n", formatCounts(result))
+	assert.Equal(t, "5004 500121", f.queryText(`SELECT count(*) || ' ' || sum(amount) FROM ledger`))
+	// A session reports its counters when it ends.
+	f.Exec(t, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE starts_with(usename, 'pgland_run_') AND datname = current_database()`)
+	f.waitUntil(`SELECT sum(n_tup_del) = 3 FROM pg_stat_user_tables WHERE starts_with(relname, 'ledger')`)
+}
+
 // The deletion has passed its own check, and commits only after the landing's first attempt.
 func TestRowInsertedInPlaceLocksItsParent(t *testing.T) {
 	f := startScenario(t, scenario{schema: familySQL + itemsSQL})

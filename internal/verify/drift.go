@@ -30,6 +30,27 @@ func newRehearsedCounts(proposal *model.Proposal) *rehearsedCounts {
 	return &rehearsedCounts{counts, proposal.DriftPercent}
 }
 
+// omitWithdrawnInserts returns changes without each insert that a later one of them deletes, and without that delete.
+// A swap inserts into the tables that it does not copy before its fence, and withdraws the rows that customers' writes have outdated.
+func omitWithdrawnInserts(changes []commitlog.Change) []commitlog.Change {
+	var kept []commitlog.Change
+	for _, change := range changes {
+		index := -1
+		if change.Operation == commitlog.Delete {
+			index = slices.IndexFunc(kept, func(earlier commitlog.Change) bool {
+				return earlier.Operation == commitlog.Insert && earlier.Table == change.Table &&
+					!slices.ContainsFunc(change.OldKey, func(column commitlog.Column) bool { return earlier.New.GetColumn(column.Name) != column })
+			})
+		}
+		if index < 0 {
+			kept = append(kept, change)
+		} else {
+			kept = slices.Delete(kept, index, index+1)
+		}
+	}
+	return kept
+}
+
 func countLanded(changes []commitlog.Change, effects []replay.Effect, getRoot func(leaf string) string) writeCounts {
 	counts, isCounted := writeCounts{}, map[effectKey]bool{}
 	for _, change := range changes {

@@ -166,6 +166,9 @@ func (r *logReplayer) checkLanding(ctx context.Context, verdictRow commitlog.Row
 	}
 	if record.rehearsed != nil {
 		r.report.DriftCheckedCount++
+		if outcome.SwappedCounts != nil {
+			changes = omitWithdrawnInserts(changes)
+		}
 		counts := countLanded(changes, outcome.Effects, r.model.GetRoot)
 		for kind, count := range outcome.SwappedCounts {
 			counts[string(kind.Operation)+" "+kind.Root] += count
