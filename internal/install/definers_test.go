@@ -32,6 +32,7 @@ var (
 		pgland.check_history pgland.expire_declarations pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
 		pgland.terminate_realtime_runners pgland.update_dump_members
 		pgland_shadow.abandon_job pgland_shadow.add_hot_rows pgland_shadow.adopt_job pgland_shadow.attach_job pgland_shadow.change_placeholders
+		pgland_shadow.analyze_swapped_table pgland_shadow.create_rewrite_queue
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
 		pgland_shadow.create_log_function pgland_shadow.delete_last_pages pgland_shadow.describe_node pgland_shadow.detach_job pgland_shadow.drop_job
 		pgland_shadow.list_volumes pgland_shadow.loosen_job_dependencies pgland_shadow.prepare_shrinking pgland_shadow.request_lock
@@ -45,7 +46,7 @@ var (
 		pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions
 		pgland.set_capture_level pgland.set_deadlock_detection pgland.set_plan_dumps pgland.set_tracing pgland.watch_untracked_state
 		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.lock_tables
-		pgland_shadow.reserve_tables pgland_shadow.start_mirror pgland_shadow.swap_tables pgland_shadow.take_number pgland_shadow.verify_job
+		pgland_shadow.reserve_tables pgland_shadow.rewrite_rows pgland_shadow.start_mirror pgland_shadow.swap_tables pgland_shadow.take_number pgland_shadow.verify_job
 		pgland_shadow.create_row_count_view pgland_shadow.finish_swap pgland_shadow.reject_mirrored_snapshots pgland_shadow.write_in_place`)
 
 	// publicDefiners reach only the caller's own session or execution, or versions, counts and states that hold no row value.

@@ -31,6 +31,9 @@ func TestInterruptedStagingIsResumed(t *testing.T) {
 	for _, interruption := range []string{"the leader changed", "SQLSTATE 57P01"} {
 		t.Run(interruption, func(t *testing.T) {
 			f := newFixture(t, resumedSchemaSQL)
+			if interruption == "the leader changed" {
+				f.declareNoIncrementalReaders()
+			}
 			request := f.submit(resumedChange)
 			request.AuthorResult.HasAllRows = false
 			gate := f.Connect(t)
@@ -78,6 +81,7 @@ func TestInterruptedStagingIsResumed(t *testing.T) {
 // The job has built its indexes, repaired a round and marked a row when it loses its server.
 func TestStagedJobIsResumed(t *testing.T) {
 	f := newFixture(t, resumedSchemaSQL)
+	f.declareNoIncrementalReaders()
 	request := f.submit(resumedChange)
 	request.AuthorResult.HasAllRows = false
 	current := f.stage(request)

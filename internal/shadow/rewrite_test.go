@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/declaration"
 	"github.com/pgland/pgland/internal/pgtest"
 )
 
@@ -17,8 +19,11 @@ const isAfterSwapSQL = `xmin::text::bigint >= (SELECT max(transaction_id::text::
 
 // landWithoutCleanup returns a function that starts the next leader, and an ID that follows the landing's.
 func (f *fixture) landWithoutCleanup(source string) (startCleanup func() *fixture, laterID string) {
-	f.stop()
+	var reader *pgx.Conn
+	f.beforeSwap = func() { reader = beginBareSnapshot(f.t, f.AdminURL) }
 	f.requireLanded(f.newLanding(f.submit(source)))
+	f.stop()
+	require.NoError(f.t, reader.Close(f.t.Context()))
 	return func() *fixture { return startLeader(f.t, f.Database, f.ServiceURL) }, f.queryText(`pg_current_xact_id()`)
 }
 
@@ -88,6 +93,32 @@ func TestRewriteContinuesAfterAChunkThatFails(t *testing.T) {
 	f.Exec(t, `ALTER TABLE accounts DROP CONSTRAINT excluded`)
 	startCleanup().waitForCleanup()
 	assert.Equal(t, "0", f.queryText(countMissedSQL))
+}
+
+func (f *fixture) declareNoIncrementalReaders() {
+	err := declaration.Add(f.t.Context(), f.Connect(f.t), declaration.NoIncrementalReaders, "accounts")
+	require.NoError(f.t, err)
+}
+
+func TestDeclaredTableGetsNoRewriteAndNoOpenTransaction(t *testing.T) {
+	f := newFixture(t, "")
+	f.declareNoIncrementalReaders()
+	current := f.stage(f.submit(addPoint))
+	f.waitUntil(`NOT EXISTS (SELECT` + clockSessionSQL + `)`)
+	f.requireLanded(current)
+	f.waitForCleanup()
+	assert.Equal(t, "1", f.queryText(`SELECT count(*) FROM accounts WHERE `+isAfterSwapSQL), "only the marked row")
+}
+
+func TestRewriteSkipsNoTriggerOfAnotherTable(t *testing.T) {
+	f := newFixture(t, "")
+	startCleanup, _ := f.landWithoutCleanup(addPoint)
+	f.Exec(t, `CREATE SEQUENCE call_count; GRANT ALL ON call_count TO PUBLIC;
+		CREATE FUNCTION add_marker() RETURNS boolean LANGUAGE sql AS $$INSERT INTO public.markers VALUES (nextval('public.call_count')) RETURNING true$$;
+		ALTER TABLE accounts ADD CHECK (add_marker()) NOT VALID`)
+	startCleanup()
+	f.waitUntil(`SELECT last_value > 100 FROM call_count`)
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM markers`))
 }
 
 const clockSessionSQL = ` FROM pg_stat_activity WHERE application_name = 'pgland_shadow_clock' AND datname = current_database()`

@@ -6,7 +6,7 @@
 -- False if the operator has declared that no consumer polls the root table target by xmin or by a timestamp.
 CREATE OR REPLACE FUNCTION pgland_shadow.has_incremental_reader(target oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN true;
+  RETURN NOT EXISTS (SELECT FROM pgland.list_declarations() WHERE kind = 'no-incremental-readers' AND object_oid = target);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.create_rewrite_queue(job bigint, target regclass, key_columns name[]) RETURNS void
@@ -48,12 +48,12 @@ END $$;
 -- It skips those that another transaction has locked, and returns the indexes of their chunks.
 CREATE OR REPLACE FUNCTION pgland_shadow.rewrite_chunks(
   target regclass, key_numbers smallint[], chunks json[], first_id xid8, OUT row_count integer, OUT skipped_indexes integer[])
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica SET row_security = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
   owner_oid oid := (SELECT relowner FROM pg_class WHERE oid = target);
   tree oid[] := ARRAY(SELECT relid::oid FROM pg_partition_tree(target) UNION SELECT target::oid);
   key record := pgland_shadow.format_queued_key(target, key_numbers);
-  -- session_replication_role disables the other triggers, and invalidates no customer's plan.
+  -- The caller's session_replication_role disables the other triggers, and invalidates no customer's plan.
   replica_triggers pg_trigger[] := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (tree) AND tgenabled IN ('A', 'R')
     AND (SELECT pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) FROM pg_proc WHERE oid = tgfoid));
   locked json;
@@ -90,7 +90,7 @@ END $$;
 -- backtrace_functions makes the runner's writes pass the gate as a customer's do. See pgland.is_runner.
 CREATE OR REPLACE FUNCTION pgland_shadow.rewrite_rows(
   job bigint, secret text, target oid, after_position tid, skipped_count integer, chunk_count integer, OUT last_position tid, OUT is_done boolean)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET backtrace_functions = '' SET lock_timeout = '20ms'
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET backtrace_functions = '' SET session_replication_role = replica SET lock_timeout = '20ms'
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off AS $$
 DECLARE
   queue regclass := to_regclass(format('pgland_shadow.written_%s_%s', job, target));
