@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -156,6 +157,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 		record.effects = s.listEffects(record.proposal.ID, keyPrefix)
 	}
 	if record.err == nil && record.proposal.Strategy == model.StrategyShadow {
+		s.waitForRewrite(record.proposal.ID)
 		_, record.indexError = s.execute(s.getSession(true), verifyIndexesSQL)
 	}
 	if record.err == nil {
@@ -164,6 +166,19 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	}
 	record.snapshot = s.takeSnapshot()
 	return record
+}
+
+// waitForRewrite lets the comparison cover the rewrite after a swap, which could also fail the next case's transactions with 40001.
+// A constraint that the case has added can prevent it.
+func (s *subject) waitForRewrite(proposalID string) {
+	const timeout = 20 * time.Second
+	sql := `SELECT job_id FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id WHERE transaction_id IS NOT NULL AND proposal_id = '` + proposalID + `'`
+	for startedAt := time.Now(); len(s.queryRows(s.getSession(true), sql)) > 0; time.Sleep(20 * time.Millisecond) {
+		if time.Since(startedAt) > timeout {
+			s.t.Logf("the rewrite of proposal %s has not ended after %s", proposalID, timeout)
+			return
+		}
+	}
 }
 
 func (s *subject) listEffects(proposalID, keyPrefix string) []string {
