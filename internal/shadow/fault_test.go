@@ -267,6 +267,6 @@ func TestNoFileIsDeletedUnderALiveTablesLock(t *testing.T) {
 		_, err = customer.Exec(t.Context(), `UPDATE accounts SET handle = -handle WHERE id = 1`)
 		require.NoError(t, err)
 	}
-	f.waitForCleanup()
+	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
 	f.requireValidIndexes()
 }

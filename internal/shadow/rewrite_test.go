@@ -96,8 +96,9 @@ func TestRewriteContinuesAfterAChunkThatFails(t *testing.T) {
 }
 
 func (f *fixture) declareNoIncrementalReaders() {
-	err := declaration.Add(f.t.Context(), f.Connect(f.t), declaration.NoIncrementalReaders, "accounts")
-	require.NoError(f.t, err)
+	for _, tableName := range []string{"accounts", "ledger"} {
+		require.NoError(f.t, declaration.Add(f.t.Context(), f.Connect(f.t), declaration.NoIncrementalReaders, tableName))
+	}
 }
 
 func TestDeclaredTableGetsNoRewriteAndNoOpenTransaction(t *testing.T) {
