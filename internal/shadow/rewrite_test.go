@@ -122,6 +122,13 @@ func TestRewriteSkipsNoTriggerOfAnotherTable(t *testing.T) {
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM markers`))
 }
 
+func TestTableThatCannotBeRewrittenIsNotSwapped(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)`)
+	obstacle := f.rehearse(`INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT id FROM accounts`).Evidence.Shadow.Obstacle
+	require.NotNil(t, obstacle)
+	assert.Contains(t, obstacle.Message, "only identity columns")
+}
+
 const clockSessionSQL = ` FROM pg_stat_activity WHERE application_name = 'pgland_shadow_clock' AND datname = current_database()`
 
 // landBesideTimeConsumer requires that no changed row has a time before the cursor that a consumer took just before the swap.

@@ -178,7 +178,7 @@ var scenarios = map[string]scenario{
 		change: `INSERT INTO entries (value) VALUES (1)`,
 	},
 	"explicit identity values": {
-		schema: itemsSQL + `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);`,
+		schema: itemsSQL + `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, note text);`,
 		change: `INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT -id FROM items`,
 	},
 	"many partitions": {
