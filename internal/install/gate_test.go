@@ -180,7 +180,7 @@ func TestUpdateTakesItsTicketBeforeItWaitsForARow(t *testing.T) {
 		return pgtest.QueryValue[bool](t, holder, fmt.Sprintf(`SELECT pg_blocking_pids(%d) <> '{}'`, pid))
 	}, time.Minute, time.Millisecond)
 	assert.True(t, pgtest.QueryValue[bool](t, holder,
-		fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND relation = 'pgland.commit_tickets'::regclass)`, pid)))
+		fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND relation = 'pgland.gate_tickets'::regclass)`, pid)))
 	pgtest.Execute(t, holder, `ROLLBACK`)
 	require.NoError(t, <-updated)
 
