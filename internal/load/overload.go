@@ -21,15 +21,16 @@ const (
 // OverloadDetector compares customers' state with that before a landing added work to their transactions.
 // No pace limits that work, so an overload lasts until the landing removes its triggers.
 type OverloadDetector struct {
-	monitor  *Monitor
-	usual    baseline
-	timeline string
+	monitor *Monitor
+	usual   baseline
+	// first is the last sample before that work.
+	first Sample
 }
 
 // NewOverloadDetector takes customers' usual state from the samples so far.
 func (m *Monitor) NewOverloadDetector() *OverloadDetector {
 	history := m.getHistory()
-	return &OverloadDetector{monitor: m, usual: history.getBaseline(), timeline: history.getLastSample().Timeline}
+	return &OverloadDetector{monitor: m, usual: history.getBaseline(), first: history.getLastSample()}
 }
 
 // WaitForOverload returns nil once customers have been falling behind for overloadWindow, or the error of ctx.
@@ -57,7 +58,9 @@ func (d *OverloadDetector) waitUntil(ctx context.Context, condition func(*Histor
 // or a shrinking backlog, and a lower rate alone is lower demand.
 func (d *OverloadDetector) isOverloaded(history *History) bool {
 	samples := history.listRecentSamples(overloadWindow)
-	if d.usual.rate < minProtectedRate || history.getLastSample().Timeline != d.timeline || !d.hasLastingQueue(samples) {
+	last := history.getLastSample()
+	isComparable := last.Timeline == d.first.Timeline && last.TakenAt.Sub(d.first.TakenAt) >= overloadWindow
+	if d.usual.rate < minProtectedRate || !isComparable || !d.hasLastingQueue(samples) {
 		return false
 	}
 	var rates []float64

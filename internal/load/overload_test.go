@@ -39,3 +39,10 @@ func TestOverloadIsALastingQueueAtALowerRate(t *testing.T) {
 		assert.Equal(t, test.expectsOverload, hasOverloaded, name)
 	}
 }
+
+func TestOverloadFromBeforeTheWorkDoesNotCount(t *testing.T) {
+	monitor := NewMonitor(nil, testLimits)
+	monitor.history.addSamples(Sample{ActiveSessionCount: 20}, 10_000, time.Minute)
+	monitor.history.addSamples(Sample{ActiveSessionCount: 96}, 5000, overloadWindow)
+	assert.False(t, monitor.NewOverloadDetector().isOverloaded(&monitor.history))
+}
