@@ -90,6 +90,10 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	if len(rehearsed.ReadTables) > maxReadTableCount {
 		return newDeclination("it reads %d tables, and the limit is %d", len(rehearsed.ReadTables), maxReadTableCount)
 	}
+	err = checkExplicitLocks(rehearsed)
+	if err != nil {
+		return err
+	}
 	var now time.Time
 	// whole is idle for as long as the other sessions work.
 	err = whole.GetConnection().QueryRow(ctx, selectNowSQL+`, pg_catalog.set_config('idle_in_transaction_session_timeout', '0', true)`).Scan(&now, nil)

@@ -72,7 +72,7 @@ func (p *planner) addConstantInsert(ctx context.Context, added write, target *ta
 		return err
 	}
 	p.Add(traits)
-	placed := placedWrite{placement: &placement{owner: p.getConstantUnit(), mayGenerate: traits.GeneratesValues}, write: added, target: target, formatPrefix: formatNothing}
+	placed := placedWrite{placement: &placement{owner: p.chooseValuesUnit(target), mayGenerate: traits.GeneratesValues}, write: added, target: target, formatPrefix: formatNothing}
 	placed.statement, err = parseStatement(bound.SQL)
 	if err == nil {
 		err = p.addFunctionLookups(ctx, placed.owner, traits.TableNames)
@@ -94,6 +94,7 @@ func (p *planner) addSelectedInsert(ctx context.Context, added write, target *ta
 	if err != nil {
 		return err
 	}
+	analyzed.needsRepair = p.mayGenerateUnderRowLock(target)
 	placements, err := p.place(ctx, analyzed)
 	if err != nil {
 		return err
@@ -165,6 +166,9 @@ func (p *planner) addPlacedInsert(ctx context.Context, placed placedWrite, trait
 	if err != nil {
 		return err
 	}
+	if placed.owner == p.repairedValues {
+		format = p.restrictToLoadedKey(placed.owner, format)
+	}
 	p.addStep(placed.owner, stagedStep{format: format})
 	return nil
 }
@@ -219,7 +223,8 @@ func (p *planner) checkSequenceOrder() error {
 		}
 		for _, second := range p.sequenceUses {
 			isOneBatch := first.owner == second.owner && first.owner.hasOneKey()
-			if first.position != second.position && !isOneBatch && (first.oid == second.oid || first.oid == 0) {
+			isStagedInOrder := p.precedesRepairedValues(first, second) || p.precedesRepairedValues(second, first)
+			if first.position != second.position && !isOneBatch && !isStagedInOrder && (first.oid == second.oid || first.oid == 0) {
 				return obstacle.New("Insert those rows with one statement.", "several statements draw from one sequence, and their values would interleave")
 			}
 		}

@@ -22,6 +22,8 @@ type lookup struct {
 	derived *derivedTable
 	// readColumns are those whose update matters.
 	readColumns []string
+	// followsEveryWrite is true if any update matters, even one that changes no value. root then has a unit.
+	followsEveryWrite bool
 	// loggedColumns are those that formatKeys needs.
 	loggedColumns []string
 	// formatKeys returns a query for the keys, as text, that the row versions in changes, a FROM item, can affect.
@@ -114,11 +116,14 @@ func (u *unit) addLookups(rows externalRows, template lookup) {
 func (p *planner) addFunctionLookups(ctx context.Context, reader *unit, tableNames []string) error {
 	tables, err := p.listFunctionTables(ctx, tableNames)
 	for _, t := range tables {
-		reader.addLookups(externalRows{table: t, isLive: true, columns: t.ListColumnNames()}, lookup{
-			isTotal: true, formatKeys: func(_ workspace, changes string) string { return `SELECT '()'::text FROM ` + changes + ` c` },
-		})
+		reader.addLookups(externalRows{table: t, isLive: true, columns: t.ListColumnNames()}, lookup{isTotal: true, formatKeys: formatAnyKey})
 	}
 	return err
+}
+
+// formatAnyKey is the formatKeys of a lookup for which each change can affect any key.
+func formatAnyKey(_ workspace, changes string) string {
+	return `SELECT '()'::text FROM ` + changes + ` c`
 }
 
 // listFunctionTables also records that the tables must be unchanged until the end of the current statement.
@@ -224,6 +229,9 @@ func (l lookup) selectUnseenChanges(w workspace, logs map[uint32]*changeLog) str
 		return selectUnseen(l.derived.getChangesName(w), "true")
 	}
 	conditions := []string{"pgland_changed IS NULL"}
+	if l.followsEveryWrite {
+		conditions = []string{"true"}
+	}
 	for _, name := range l.listWatchedColumns() {
 		conditions = append(conditions, fmt.Sprintf("pgland_changed[%d]", slices.Index(logs[l.root.OID].watchedColumns, name)+1))
 	}

@@ -163,7 +163,11 @@ func (s *script) buildMirrorComparison(w workspace) string {
 		parts = append(parts, w.expand(target, `%s AS MATERIALIZED (SELECT k.%s, %s FROM %s loaded,
 			LATERAL (SELECT * FROM %s k WHERE k.%[2]s = ROW(loaded.*)::text COLLATE "C" OFFSET 0) k, LATERAL (SELECT * FROM {copy} s WHERE {s=k} OFFSET 0) t)`,
 			name, originColumn, target.formatCopiedColumns("t"), s.getKeysName(w), added.getOriginsName(w)))
-		compared := slices.DeleteFunc(target.listStoredColumns(), target.isAlwaysGenerated)
+		compared := target.listStoredColumns()
+		// The mirror's identifiers are reserved before the customer's write. If they must follow it, they differ, and the fence replaces them.
+		if !s.generatesUnderRowLock {
+			compared = slices.DeleteFunc(compared, target.isAlwaysGenerated)
+		}
 		image := fmt.Sprintf(`SELECT %s, ROW(%d, ROW(%s))::text COLLATE "C" FROM `, originColumn, target.OID, joinColumns("", compared))
 		staged = append(staged, image+name)
 		computed = append(computed, image+added.getName(w))

@@ -24,6 +24,8 @@ type analyzedSQL struct {
 	traits   routine.Traits
 	// isIndivisible is true if all its rows must come from one execution.
 	isIndivisible bool
+	// needsRepair is true if the unit of constants, which is never repaired, must not evaluate it.
+	needsRepair bool
 	// hasWindowOrder is true if a window, UNION ALL, VALUES, a function in FROM, or a temporary table that it reads, can give its rows an order.
 	hasWindowOrder bool
 }
@@ -286,6 +288,8 @@ func (p *planner) rankAnchor(analyzed *analyzedSQL, group []*relational.Read, pi
 	writes := p.expected.getWrites(first.table.Table)
 	rank := 0
 	switch {
+	case first.fragment != nil && first.fragment.owner.isConstant && analyzed.needsRepair:
+		return 0
 	case first.fragment != nil:
 		rank = 2
 	case len(first.table.Key) == 0 || p.isBeingWritten(first) || (p.avoidsAnchors && p.step.Kind == execution.StepStatement):

@@ -75,6 +75,8 @@ type planner struct {
 	currentCopy copyData
 	// constants is the unit of the inserts that read no table, or nil.
 	constants *unit
+	// repairedValues replaces it for an insert that mayGenerateUnderRowLock, or is nil.
+	repairedValues *unit
 	// avoidsAnchors gives inserts units of their own, which breaks a cycle among units.
 	avoidsAnchors bool
 	// defersConstraints is true after SET CONSTRAINTS ALL DEFERRED.
@@ -159,6 +161,9 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 		}
 	}
 	err := p.addConstraints(ctx)
+	if err == nil {
+		err = p.addRegenerationLookups(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

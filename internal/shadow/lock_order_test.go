@@ -1,0 +1,76 @@
+package shadow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdentifiersFollowThoseOfACustomerWhoWroteTheirRow(t *testing.T) {
+	t.Parallel()
+	const (
+		update = `UPDATE accounts SET balance = balance + 1 WHERE id <= 1000`
+		insert = ` INSERT INTO ledger (account_id, amount, kind) `
+	)
+	for name, test := range map[string]struct {
+		source      string
+		needsMirror bool
+	}{
+		"same key":      {source: update + `;` + insert + `SELECT id, 1, 'landed' FROM accounts WHERE id <= 1000`},
+		"mirror":        {source: `WITH credited AS (` + update + ` RETURNING id)` + insert + `SELECT id, 1, 'landed' FROM credited`, needsMirror: true},
+		"computed key":  {source: update + `;` + insert + `SELECT 1001 - id, 1, 'landed' FROM accounts WHERE id <= 1000`},
+		"another table": {source: update + `;` + insert + `SELECT id, 1, 'landed' FROM customers`},
+		"temporary table": {source: `CREATE TEMP TABLE credits (account_id int); INSERT INTO credits SELECT generate_series(1, 1000);
+			UPDATE accounts SET balance = balance + 1 FROM credits WHERE id = account_id;` + insert + `SELECT account_id, 1, 'landed' FROM credits`},
+		"COPY": {source: "CREATE TEMP TABLE credits (account_id int); COPY credits FROM STDIN;\n7\n8\n9\n\\.\n" +
+			update + `;` + insert + `SELECT account_id, 1, 'landed' FROM credits`},
+		"VALUES": {source: update + `;` + insert + `VALUES (7, 1, 'landed'), (8, 1, 'landed')`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			if test.needsMirror {
+				f.requireMirror()
+			}
+			appendEntry := func(accountID int) {
+				f.write(fmt.Sprintf(`UPDATE accounts SET balance = balance WHERE id = %d;`+insert+`VALUES (%[1]d, 0, 'earlier')`, accountID))
+			}
+			request := f.submit(test.source)
+			require.Empty(t, request.Evidence.Shadow.UnlinkedTables)
+			current := f.stage(request)
+			appendEntry(7)
+			f.beforeSwap = func() { appendEntry(8) }
+			f.requireLanded(current)
+			assert.Equal(t, "{t,t}", f.queryText(`SELECT array_agg(landed.id > earlier.id ORDER BY account_id)
+				FROM ledger landed JOIN ledger earlier USING (account_id) WHERE landed.kind = 'landed' AND earlier.kind = 'earlier'`))
+		})
+	}
+}
+
+func TestUnlinkedIdentifiersFollowEveryWriteOfTheUpdatedTable(t *testing.T) {
+	f := newFixture(t, "")
+	const insert = `INSERT INTO audit_log (account_id) `
+	const update = `UPDATE accounts SET points = points + 1;`
+	for _, source := range []string{insert + `VALUES (1);` + update + insert + `VALUES (-1)`, update + insert + `SELECT -id FROM customers`} {
+		f.write(`DELETE FROM audit_log`)
+		current := f.stage(f.submit(source))
+		f.write(`UPDATE accounts SET points = points + 1 WHERE id = 7; INSERT INTO audit_log (account_id) VALUES (0)`)
+		f.requireLanded(current)
+		f.waitForCleanup()
+		assert.Equal(t, "true", f.queryText(`SELECT min(id) FILTER (WHERE account_id < 0) > max(id) FILTER (WHERE account_id = 0) FROM audit_log`), source)
+	}
+}
+
+func TestWorkUnderAnExplicitLockIsNotStaged(t *testing.T) {
+	f := newFixture(t, "")
+	const update = `UPDATE customers SET risk = risk + 1;`
+	for source, isStaged := range map[string]bool{
+		`LOCK customers;` + update: false,
+		update + `LOCK customers`:  true,
+		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) INSERT INTO ledger (account_id, amount) SELECT id, 0 FROM locked`: false,
+	} {
+		obstacle := f.rehearse(source).Evidence.Shadow.Obstacle
+		assert.Equal(t, isStaged, obstacle == nil, "%s: %v", source, obstacle)
+	}
+}
