@@ -123,6 +123,11 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 	if part.Step.Kind == StepStatement && !part.IsAuxiliary {
 		statement = t.program.File.Statements[part.Step.Index]
 	}
+	if statement.IsInternalDDL && bound.sql == statement.SQL {
+		t.tracer.QueueStop(batch)
+		t.queueInternalDDL(batch, bound)
+		return
+	}
 	t.tracer.QueueStep(batch, part.Step.GetOrigin(), bound.sql)
 	t.queueUserCode(batch, bound, t.countCreatedTableWrites(statement.CreatedTableWrite, readRows))
 }

@@ -144,7 +144,7 @@ func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
 // queueSetup starts the audit, and creates the program's temporary objects.
 func (t *Transaction) queueSetup(batch *pgx.Batch) {
 	if t.program.Queue != nil {
-		queueStep(batch, boundStep{sql: t.program.Queue.SetupSQL, description: "the update queue"}, discardRows)
+		t.queueInternalDDL(batch, boundStep{sql: t.program.Queue.SetupSQL, description: "the update queue"})
 	}
 	t.queueOmissions(batch)
 	t.queueAuditBaseline(batch)

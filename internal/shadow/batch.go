@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/execution"
 )
 
 const (
@@ -121,6 +123,13 @@ func (j *job) beginBatch() *stagingBatch {
 		batch.Queue(verifyJobSQL, j.id, j.secret)
 	}
 	batch.queueEntry()
+	return batch
+}
+
+// beginDDLBatch is beginBatch for the creation of temporary objects, which must fire no event trigger.
+func (j *job) beginDDLBatch() *stagingBatch {
+	batch := j.beginBatch()
+	batch.Queue(execution.DisableEventTriggersSQL)
 	return batch
 }
 

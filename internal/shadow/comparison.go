@@ -96,7 +96,7 @@ func (j *job) openComparison(ctx context.Context, connect func(context.Context) 
 // resetDerivedTables gives each worker of a comparison empty derived tables of its own.
 func (j *job) resetDerivedTables(ctx context.Context) error {
 	for _, worker := range j.workers {
-		batch := j.beginBatch()
+		batch := j.beginDDLBatch()
 		w := workspace{schema: temporarySchema, isRange: true, onCommit: "PRESERVE ROWS"}
 		for _, created := range j.listJobTables(w) {
 			name := w.getJobName(created.kind, created.number)

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -132,6 +133,7 @@ func (p *plan) newInPlaceScript(f *fragment, jobID int64) inPlaceScript {
 // prepareInPlaceWrites follows createWorkspace in the landing's session.
 func (j *job) prepareInPlaceWrites(ctx context.Context, connection *pgx.Conn) error {
 	batch := &pgx.Batch{}
+	batch.Queue(execution.DisableEventTriggersSQL)
 	j.queueSettings(batch)
 	for _, s := range j.inPlaceScripts {
 		for _, definition := range s.definitions {

@@ -97,7 +97,7 @@ func (p *plan) listJobTables(w workspace) []jobTable {
 // createJobTables lets the proposal's role derive the columns of each table, and their owner copy those.
 func (j *job) createJobTables(ctx context.Context) error {
 	w := workspace{schema: temporarySchema, jobID: j.id, isRange: true, onCommit: "DROP"}
-	batch := j.beginBatch()
+	batch := j.beginDDLBatch()
 	for _, created := range j.listJobTables(w) {
 		template := w.getName(created.kind, created.number)
 		indexes, err := json.Marshal(created.indexes)

@@ -152,15 +152,19 @@ func newPlan(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 
 // addSteps returns the step, if any, that has caused its error.
 func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
+	_, err := p.connection.Exec(ctx, execution.DisableEventTriggersSQL)
+	if err != nil {
+		return nil, err
+	}
 	steps := p.program.ListSteps()
 	for index, statement := range p.program.File.Statements {
 		p.step = steps[index]
-		err := p.addFileStatement(ctx, statement)
+		err = p.addFileStatement(ctx, statement)
 		if err != nil {
 			return &p.step, err
 		}
 	}
-	err := p.addConstraints(ctx)
+	err = p.addConstraints(ctx)
 	if err == nil {
 		err = p.addRegenerationLookups(ctx)
 	}

@@ -139,6 +139,7 @@ func (p *plan) createWorkspace(ctx context.Context, connection *pgx.Conn, onComm
 		statements = slices.Concat(statements, []string{w.formatCreation(u.getKeysName(w), keys)}, p.listUnitDefinitions(w, u))
 	}
 	batch := &pgx.Batch{}
+	batch.Queue(execution.DisableEventTriggersSQL)
 	p.queueSettings(batch)
 	for _, statement := range statements {
 		batch.Queue(statement)
