@@ -62,6 +62,22 @@ func TestUndoLeavesTheValuesOfTriggersToThem(t *testing.T) {
 	})
 }
 
+func TestUndoLandsWithAStatementThatCancelsATrigger(t *testing.T) {
+	test := buildBidCase(`INSERT`, `UPDATE auctions SET amount = amount + difference`, undoCase{})
+	f := newFixture(t, test.schema)
+	writes, _, refusal := f.commit(t, test.change)
+	require.NoError(t, refusal)
+	pgtest.Execute(t, f.customer, `INSERT INTO bids VALUES (2, 50)`)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	commitWithDebit := func(amount string) error {
+		_, _, refusal := f.commit(t, strings.Replace(file.Source, "-- pgland:check", "UPDATE auctions SET amount = amount - "+amount+";\n-- pgland:check", 1))
+		return refusal
+	}
+	require.ErrorContains(t, commitWithDebit("99"), "from '150' to '51' in the undo")
+	require.NoError(t, commitWithDebit("100"))
+}
+
 const stampedOrdersSQL = stampSQL + `
 	CREATE TABLE orders (id int PRIMARY KEY, amount int, note text, paid_at timestamptz, was_large bool DEFAULT false, updated_at timestamptz DEFAULT '2020-01-01');
 	CREATE TRIGGER stamp BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION stamp(); INSERT INTO orders VALUES (1, 10), (2, 10);
