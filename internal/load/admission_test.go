@@ -98,6 +98,18 @@ func TestBacklogIsMeasuredAgainstTheUsualState(t *testing.T) {
 	assert.True(t, history.IsDrained(queued), "the queue has become usual")
 }
 
+func TestIdlePeriodIsNotTheUsualStateOfAHigherDemand(t *testing.T) {
+	var history History
+	history.addSamples(Sample{}, 20, time.Minute)
+	busy := Sample{ActiveSessionCount: 30, RowWaiterCount: 3, QueueLength: 3}
+	history.addSamples(busy, 10_000, time.Second)
+	assert.True(t, history.IsDrained(busy))
+
+	queued := Sample{ActiveSessionCount: 96, RowWaiterCount: 40, QueueLength: 40}
+	history.addSamples(queued, 9000, 2*time.Second)
+	assert.False(t, history.IsDrained(queued))
+}
+
 func TestLandingsWaitAfterAStallOfCommits(t *testing.T) {
 	var history History
 	findObstacle := func(duration time.Duration, statements ...string) string {

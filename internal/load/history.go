@@ -22,6 +22,8 @@ const (
 	hotRowQuantile = 0.85
 	// Customers' usual counts are at usualQuantile, which keeps the queues that fences cause from becoming usual.
 	usualQuantile = 0.25
+	// Samples below comparableRateShare of the current rate are from a lower demand. Customers never return to their counts.
+	comparableRateShare = 0.6
 
 	// After a failover, customers have recovered when they are not queueing, and have had
 	// recoveredShare of their earlier rate for recoveryWindow.
@@ -149,9 +151,20 @@ func (h *History) getBaseline() baseline {
 	if h.recovery != nil {
 		return h.recovery.before
 	}
-	usual := summarizeSamples(h.samples, usualQuantile)
-	usual.rate = getRate(h.listRecentSamples(rateWindow), -1)
+	rate := getRate(h.listRecentSamples(rateWindow), -1)
+	usual := summarizeSamples(h.listSamplesFromRate(rate*comparableRateShare), usualQuantile)
+	usual.rate = rate
 	return usual
+}
+
+// listSamplesFromRate returns the samples before which customers committed at minRate or faster.
+func (h *History) listSamplesFromRate(minRate float64) (samples []Sample) {
+	for index, sample := range h.samples {
+		if getRate(h.samples[max(index-1, 0):index+1], 0) >= minRate {
+			samples = append(samples, sample)
+		}
+	}
+	return samples
 }
 
 // summarizeSamples returns a quantile of each count of sessions.

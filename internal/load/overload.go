@@ -10,6 +10,10 @@ import (
 const (
 	// overloadWindow is long enough for a [Pacer] to reach its slowest pace, and for customers to start catching up.
 	overloadWindow = 4 * time.Second
+	// slowOverloadWindow finds a backlog that grows slowly.
+	slowOverloadWindow = 25 * time.Second
+	// Overloaded customers lack more than overloadBacklog of their transactions in one of those windows.
+	overloadBacklog = 250 * time.Millisecond
 	// A queue for rows that exceeds the usual length by more than overloadQueueMargin has most of a hot row's clients.
 	overloadQueueMargin = 2
 	// Below stalledShare of their rate, customers wait for a lock, a disk or a standby. No trigger is that slow.
@@ -54,12 +58,16 @@ func (d *OverloadDetector) waitUntil(ctx context.Context, condition func(*Histor
 	return err
 }
 
-// isOverloaded requires both a queue and a lower rate. A queue alone is higher demand
-// or a shrinking backlog, and a lower rate alone is lower demand.
 func (d *OverloadDetector) isOverloaded(history *History) bool {
-	samples := history.listRecentSamples(overloadWindow)
+	return d.isFallingBehind(history, overloadWindow) || d.isFallingBehind(history, slowOverloadWindow)
+}
+
+// isFallingBehind requires both a queue and a lower rate. A queue alone is higher demand
+// or a shrinking backlog, and a lower rate alone is lower demand.
+func (d *OverloadDetector) isFallingBehind(history *History, window time.Duration) bool {
+	samples := history.listRecentSamples(window)
 	last := history.getLastSample()
-	isComparable := last.Timeline == d.first.Timeline && last.TakenAt.Sub(d.first.TakenAt) >= overloadWindow
+	isComparable := last.Timeline == d.first.Timeline && last.TakenAt.Sub(d.first.TakenAt) >= window
 	if d.usual.rate < minProtectedRate || !isComparable || !d.hasLastingQueue(samples) {
 		return false
 	}
@@ -68,11 +76,11 @@ func (d *OverloadDetector) isOverloaded(history *History) bool {
 		rates = append(rates, getRate(samples[index-1:index+1], 0))
 	}
 	// A paused server has few samples.
-	hasEnoughSamples := time.Duration(len(samples))*SampleInterval >= overloadWindow/2
+	hasEnoughSamples := time.Duration(len(samples))*SampleInterval >= window/2
 	isStalled := getQuantile(rates, usualQuantile) < stalledShare*d.usual.rate
 	// Customers can be catching up already, after a loss at the start of the window.
 	rate := max(getRate(samples, 1), getRate(history.listRecentSamples(recoveryWindow), 1))
-	return hasEnoughSamples && !isStalled && rate < keptShare*d.usual.rate
+	return hasEnoughSamples && !isStalled && (d.usual.rate-rate)*window.Seconds() > d.usual.rate*overloadBacklog.Seconds()
 }
 
 func (d *OverloadDetector) hasLastingQueue(samples []Sample) bool {

@@ -16,7 +16,8 @@ func TestOverloadIsALastingQueueAtALowerRate(t *testing.T) {
 		expectsOverload bool
 	}{
 		"exhausted pool":    {exhaustedPool, 9000, overloadWindow, true},
-		"saturated hot row": {Sample{ActiveSessionCount: 24, QueueLength: 5}, 9500, overloadWindow, true},
+		"saturated hot row": {Sample{ActiveSessionCount: 24, QueueLength: 5}, 9700, slowOverloadWindow, true},
+		"small loss":        {Sample{ActiveSessionCount: 24, QueueLength: 5}, 9700, 2 * overloadWindow, false},
 		"short queue":       {exhaustedPool, 5000, overloadWindow / 2, false},
 		"higher demand":     {exhaustedPool, 12_000, time.Minute, false},
 		"lower demand":      {Sample{ActiveSessionCount: 10}, 5000, time.Minute, false},
