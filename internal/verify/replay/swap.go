@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -17,6 +18,7 @@ const (
 	shadowPrefix    = "pgland_shadow."
 	shadowJobs      = shadowPrefix + "jobs"
 	shadowRelations = shadowPrefix + "relations"
+	shadowRewrites  = shadowPrefix + "rewrites"
 	operationSQL    = `CASE WHEN l.ctid IS NULL THEN 'INSERT' WHEN c.ctid IS NULL THEN 'DELETE' ELSE 'UPDATE' END`
 )
 
@@ -25,12 +27,19 @@ type shadowCopy struct{ copy, live *table }
 
 // ResolveSwaps applies the changes of shadow tables, and returns the others. If the
 // transaction swaps tables, CheckLanding must be called next.
+//
+// It omits the updates with which pgland rewrites swapped rows. They must change no value, so the model
+// would otherwise differ from the primary at the next swap or in the final comparison.
 func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change) (resolved []commitlog.Change, err error) {
 	if d.swappedJobID != "" {
 		return nil, fmt.Errorf("shadow job %s swapped its tables without a verdict", d.swappedJobID)
 	}
+	isRewrite := slices.ContainsFunc(changes, func(change commitlog.Change) bool {
+		return change.Table == shadowRewrites && change.Operation == commitlog.Update
+	})
 	for _, change := range changes {
 		switch {
+		case isRewrite && change.Operation == commitlog.Update:
 		case !strings.HasPrefix(change.Table, shadowPrefix):
 			resolved = append(resolved, change)
 		case change.Table == shadowRelations && change.Operation == commitlog.Insert && change.New.GetColumn("kind").Value == "table":
