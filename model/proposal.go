@@ -124,6 +124,8 @@ type Rehearsal struct {
 	// AppliedProposalIDs lists the predecessors that had not landed at the branch
 	// point, and were executed on the branch first.
 	AppliedProposalIDs []string `json:"applied_proposal_ids,omitempty"`
+	// OverwriteRisks starts with those that customers are most likely to write.
+	OverwriteRisks []OverwriteRisk `json:"overwrite_risks,omitempty"`
 	// Plan is absent if a check failed, and for a series.
 	Plan *Plan `json:"plan,omitempty"`
 }

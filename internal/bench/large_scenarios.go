@@ -91,7 +91,7 @@ var largeScenarios = map[string]largeScenario{
 			CREATE TABLE order_lines (id bigint PRIMARY KEY, order_id bigint REFERENCES orders ON DELETE CASCADE, amount bigint); CREATE INDEX ON order_lines (order_id)`,
 		fillSQL: `WITH added AS (INSERT INTO orders SELECT id, id % 11 <> 0 FROM generate_series($1::bigint, $2::bigint) id RETURNING id)
 			INSERT INTO order_lines SELECT id * 3 + number, id, id % 900 FROM added, generate_series(0, 2) number ORDER BY 1`,
-		changeSQL: `DELETE FROM orders WHERE is_expired AND {range}`,
+		changeSQL: "-- pgland:overwrite orders.*\n-- pgland:overwrite order_lines.*\nDELETE FROM orders WHERE is_expired AND {range}",
 		checkSQL:  `SELECT id FROM pgland_old.orders WHERE NOT is_expired`,
 		totalSQL:  `SELECT count(*), sum(amount) FROM pgland_old.order_lines`,
 		trafficSQL: `WITH viewed AS (UPDATE orders SET view_count = view_count + 1 WHERE id BETWEEN $1 AND $1 + 1 RETURNING id)

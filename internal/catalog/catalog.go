@@ -64,7 +64,6 @@ func Load(ctx context.Context, querier Querier) (*Catalog, error) {
 		loaded.tablesByOID[table.OID] = table
 		loaded.tablesByName[table.Name] = append(loaded.tablesByName[table.Name], table)
 	}
-	loaded.addInexactKeys()
 	return loaded, nil
 }
 

@@ -19,6 +19,7 @@ SELECT pgland.escape_text(json_build_object(
           'number', a.attnum,
           'type_oid', a.atttypid::bigint,
           'type_name', format_type(a.atttypid, a.atttypmod),
+          'output_function', (SELECT typoutput FROM pg_type WHERE oid = a.atttypid),
           'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
           'type_members', {type_members},
@@ -38,25 +39,6 @@ SELECT pgland.escape_text(json_build_object(
         ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid LIMIT 1) AS key,
       (SELECT json_agg(pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1]) ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid)
         FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND i.indexprs IS NULL) AS unique_keys,
-      EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND NOT i.indimmediate) AS has_deferrable_key,
-      (SELECT json_agg(json_build_object('expressions', i.indexprs::text, 'is_deferrable', NOT i.indimmediate, 'elements', (
-          SELECT json_agg(json_build_object(
-              'column_number', i.indkey[position],
-              'has_known_equality', (coalesce(p.oprnamespace, o.opcnamespace) = 'pg_catalog'::regnamespace OR o.opcname = 'citext_ops')
-                AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = i.indcollation[position]), true),
-              'has_other_operator', p.oprname <> '=',
-              'is_citext', o.opcname = 'citext_ops') ORDER BY position)
-          FROM generate_series(0, i.indnkeyatts - 1) position, LATERAL (SELECT * FROM pg_opclass WHERE oid = i.indclass[position] OFFSET 0) o
-          LEFT JOIN LATERAL (SELECT oprname, oprnamespace FROM pg_operator WHERE i.indisexclusion AND oid = (
-            SELECT k.conexclop[position + 1] FROM pg_constraint k WHERE k.conrelid = c.oid AND k.conindid = i.indexrelid AND k.contype = 'x') OFFSET 0) p ON true
-        )) ORDER BY i.indexrelid)
-        FROM pg_index i
-        WHERE i.indrelid = c.oid AND (i.indisunique OR i.indisexclusion) AND (NOT i.indisunique OR i.indexprs IS NOT NULL OR i.indnullsnotdistinct
-          OR i.indcollation::oid[] && ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
-          OR i.indclass::oid[] && ARRAY(SELECT oid FROM pg_opclass WHERE opcnamespace <> 'pg_catalog'::regnamespace)
-          -- Only a partition has this index.
-          OR c.relispartition AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = i.indexrelid))
-      ) AS inexact_indexes,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i WHERE i.indexrelid = pgland.find_identity_index(c.oid)) AS replica_identity,
       c.relreplident = 'f' AS has_full_identity,

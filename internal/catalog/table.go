@@ -51,15 +51,6 @@ type Table struct {
 	Key []string `json:"key"`
 	// UniqueKeys has the columns of each unique index without expressions. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
-	// HasDeferrableKey is true if two rows can have the same value of one of those until the commit.
-	HasDeferrableKey bool `json:"has_deferrable_key,omitempty"`
-	// InexactIndexes lists the table's own unique indexes in which rows can collide that differ in each of the root's UniqueKeys.
-	InexactIndexes []InexactIndex `json:"inexact_indexes"`
-	// InexactUniqueKeys is set for a root. For each InexactIndex of its partition tree, it has the
-	// columns, possibly none, in which colliding rows differ at most in case and in surrounding spaces.
-	InexactUniqueKeys [][]string `json:"-"`
-	// DeferrableInexactKeys lists those of InexactUniqueKeys in which two rows can collide until the commit.
-	DeferrableInexactKeys [][]string `json:"-"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`
 	// HasFullIdentity is true for REPLICA IDENTITY FULL.
@@ -89,6 +80,8 @@ type Column struct {
 	// TypeName is format_type's output, with the type modifier.
 	TypeName  string `json:"type_name"`
 	IsNotNull bool   `json:"is_not_null"`
+	// OutputFunction names the function that prints the type, or the base type of a domain.
+	OutputFunction string `json:"output_function"`
 	// IsGenerated is true for stored and virtual generated columns.
 	IsGenerated bool `json:"is_generated"`
 	// TypeMembers is a JSON object with the OID of each enum label, and the attributes of each composite type, at any depth of the type.

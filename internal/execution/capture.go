@@ -7,11 +7,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
 )
@@ -39,6 +41,8 @@ type WriteLimit struct{ Count, Bytes int }
 type capture struct {
 	// lastNumber is the capture_number of the last row that was counted.
 	lastNumber int64
+	// zoneOffset is that of the session's time zone after the last write.
+	zoneOffset time.Duration
 	// tables, isReadable and rowChanges are by the OID of the root table.
 	tables      map[uint32]*model.TableResult
 	isReadable  map[uint32]bool
@@ -136,9 +140,27 @@ func (t *Transaction) queueCapture(batch *pgx.Batch) {
 		}
 		return t.readCounts(rows)
 	})
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, $7, $8, nullif($9, '')::pg_catalog.xid8)`,
-		append([]any{t.Secret, afterNumber, rowLimit}, t.images.startBatch()...)...,
-	).Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, t.recordWrite) })
+	selection := t.program.Overwrites.SelectWrites()
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, nullif($7, '')::pg_catalog.xid8)`,
+		t.Secret, afterNumber, rowLimit, selection.AllowedLeaves, selection.ComparedLeaves, selection.ExemptStatements, t.program.OldestRunningXID,
+	).Query(t.recordWrites)
+}
+
+func (t *Transaction) recordWrites(rows pgx.Rows) error {
+	clock := overwrite.Clock{StartedAt: t.StartedAt, Now: t.markTime, ZoneOffset: t.capture.zoneOffset}
+	err := t.overwrites.RecordBatch(clock, func(record func(overwrite.Write) error) error {
+		return t.readCapturedWrites(rows, func(write capturedWrite) error {
+			err := t.recordWrite(write)
+			if err != nil || !write.isCompared {
+				return err
+			}
+			return record(overwrite.Write(write.RowWrite))
+		})
+	})
+	if errors.Is(err, overwrite.ErrInvalidRecord) {
+		return fmt.Errorf("%w: %w", ErrSchemaChanged, err)
+	}
+	return err
 }
 
 func (t *Transaction) readCounts(rows pgx.Rows) error {
@@ -152,6 +174,7 @@ func (t *Transaction) readCounts(rows pgx.Rows) error {
 	}
 	destinations := []any{
 		&counts.leafOID, &counts.Inserted, &counts.Updated, &counts.Deleted, &counts.lastNumber, &counts.isReadable, &counts.hasChunks, &counts.soleStatement,
+		(*int64)(&t.capture.zoneOffset),
 	}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
 		root := t.program.Catalog.GetRoot(counts.leafOID)
@@ -193,7 +216,8 @@ type capturedWrite struct {
 	RowWrite
 	// topStatementIndex is that of the file's statement, also for a trigger's write.
 	topStatementIndex int
-	isBlind           bool
+	// isCompared is true if the overwrite rule needs the write.
+	isCompared bool
 }
 
 func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite) error) error {
@@ -202,7 +226,7 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 	var isFromTrigger bool
 	var oldImages *string
 	var newImages *string
-	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isBlind, &write.isUnchanged}
+	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isCompared, &write.IsUnchanged, &write.IsSole}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
 		write.Table = t.program.Catalog.GetTable(leafOID)
 		if write.Table == nil {
@@ -249,12 +273,6 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	}
 	if err := t.capture.widestWrite.addWrite(root, write.RowWrite); err != nil {
 		return err
-	}
-	if write.isBlind {
-		err := t.images.Record(write.RowWrite, t.capture.isReadable[root.OID])
-		if err != nil {
-			return err
-		}
 	}
 	leaf := t.capture.leaves[write.Table.OID]
 	// A short statement can be fenced after a long one on the same table.
@@ -320,6 +338,6 @@ func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit fun
 		}
 		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.isInexact(write.RowWrite)})
 	}
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', '{}', '{}', NULL)`, t.Secret, afterNumber, math.MaxInt64).
+	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', NULL)`, t.Secret, afterNumber, math.MaxInt64).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })
 }

@@ -82,9 +82,13 @@ func TestStatementCaptureEqualsRowCapture(t *testing.T) {
 		require.Equal(r, outcomes[1].Effects, outcomes[0].Effects)
 		require.Equal(r, outcomes[1].Effects, rehearsed.Effects)
 		require.Equal(r, formatWrites(outcomes[1].RowWrites), formatWrites(outcomes[0].RowWrites))
-		require.Len(r, outcomes[0].BeforeImages, len(outcomes[1].BeforeImages))
-		for table, expected := range outcomes[1].BeforeImages {
-			require.Equal(r, expected.Rows, outcomes[0].BeforeImages[table].Rows)
+		actual, err := outcomes[0].Overwrites.BuildBaseline()
+		require.NoError(r, err)
+		expected, err := outcomes[1].Overwrites.BuildBaseline()
+		require.NoError(r, err)
+		require.Len(r, actual, len(expected))
+		for table := range expected {
+			require.Equal(r, expected[table].Rows, actual[table].Rows)
 		}
 	})
 	assert.Positive(t, chunkCount)
@@ -159,7 +163,9 @@ func TestRestoreForgetsThePartsAfterACheckpoint(t *testing.T) {
 	assert.EqualValues(t, 300, outcome.Result.Tables[0].Updated)
 	assert.Len(t, outcome.RowWrites, 300)
 	assert.Equal(t, rehearsed.Effects, outcome.Effects)
-	assert.Equal(t, rehearsed.Evidence.BeforeImages["public.accounts"].Rows, outcome.BeforeImages["public.accounts"].Rows)
+	baseline, err := outcome.Overwrites.BuildBaseline()
+	require.NoError(t, err)
+	assert.Equal(t, rehearsed.Evidence.Baseline["public.accounts"].Rows, baseline["public.accounts"].Rows)
 	keys := map[string]bool{}
 	batch := &pgx.Batch{}
 	transaction.QueueWrites(batch, captureNumber, func(write execution.ParsedWrite) error {

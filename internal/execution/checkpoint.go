@@ -5,16 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/model"
 )
 
 // observations is the part of a Transaction that a rollback to a savepoint invalidates.
 type observations struct {
-	capture   capture
-	images    *ImageRecorder
-	effects   effectSet
-	checks    map[int]model.CheckResult
-	durations map[Step]time.Duration
+	capture    capture
+	overwrites *overwrite.Recorder
+	effects    effectSet
+	checks     map[int]model.CheckResult
+	durations  map[Step]time.Duration
 	// queuedEffectCounts is by destination.
 	queuedEffectCounts map[string]int
 	// filledImages has the image tables that were filled since the last statement.
@@ -28,14 +29,14 @@ type observations struct {
 
 func newObservations(program *Program) observations {
 	return observations{
-		capture: newCapture(), images: NewImageRecorder(program), checks: map[int]model.CheckResult{},
+		capture: newCapture(), overwrites: program.Overwrites.NewRecorder(), checks: map[int]model.CheckResult{},
 		durations: map[Step]time.Duration{}, queuedEffectCounts: map[string]int{}, filledImages: map[imageTable]bool{}, summedCounts: map[uint32]int64{},
 	}
 }
 
 func (o observations) clone() observations {
 	return observations{
-		capture: o.capture.clone(), images: o.images.clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
+		capture: o.capture.clone(), overwrites: o.overwrites.Clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
 		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
 		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange, createdRows: o.createdRows,
 	}
@@ -55,26 +56,6 @@ func (t *Transaction) Checkpoint() *Checkpoint {
 func (t *Transaction) Restore(checkpoint *Checkpoint) {
 	t.observations = checkpoint.observations.clone()
 	t.isRestored = true
-}
-
-func (r *ImageRecorder) clone() *ImageRecorder {
-	copied := *r
-	copied.transfers = cloneValues(r.transfers, (*transferEvidence).clone)
-	copied.Images = cloneValues(r.Images, func(images *TableImages) *TableImages {
-		return &TableImages{
-			IsReadable: images.IsReadable, Key: images.Key, Formats: maps.Clone(images.Formats), Columns: slices.Clip(images.Columns), Rows: cloneValues(images.Rows, slices.Clip),
-			uncomparedKeys: slices.Clip(images.uncomparedKeys), overwrites: maps.Clone(images.overwrites), unchangedKeys: maps.Clone(images.unchangedKeys),
-			evidence: images.evidence, transferredRows: maps.Clone(images.transferredRows), transfers: copied.transfers,
-		}
-	})
-	copied.lineage = r.lineage.clone()
-	copied.deletedRows = maps.Clone(r.deletedRows)
-	copied.inexactDeletes = cloneValues(r.inexactDeletes, slices.Clip)
-	copied.unchangedRows = maps.Clone(r.unchangedRows)
-	copied.hasDroppedDeletes = maps.Clone(r.hasDroppedDeletes)
-	copied.insertedKeys = maps.Clone(r.insertedKeys)
-	copied.lastDeletes = maps.Clone(r.lastDeletes)
-	return &copied
 }
 
 func (s *effectSet) clone() effectSet {

@@ -8,10 +8,13 @@ import (
 
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/install/installtest"
+	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/model"
 )
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
 
 func connectRunner(t testing.TB, database *installtest.Database) *execution.Session {
 	t.Helper()

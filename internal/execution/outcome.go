@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rowlog"
 	"github.com/pgland/pgland/model"
@@ -21,8 +22,8 @@ const maxFailingRows = 10
 type Outcome struct {
 	Result model.Result
 	// Effects has every distinct effect.
-	Effects      []model.Effect
-	BeforeImages BeforeImages
+	Effects    []model.Effect
+	Overwrites *overwrite.Recorder
 	// Durations has each step's time on the database's clock.
 	Durations map[Step]time.Duration
 	// AccessedTables has the OID of every table that was read or written.
@@ -65,7 +66,7 @@ func (t *Transaction) GetOutcome() Outcome {
 		result.DurationMilliseconds += model.ToMilliseconds(duration)
 	}
 	outcome := Outcome{
-		Result: result, Effects: t.effects.effects, BeforeImages: t.images.Images, Durations: t.durations,
+		Result: result, Effects: t.effects.effects, Overwrites: t.overwrites, Durations: t.durations,
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
 		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable, WidestWrite: t.capture.widestWrite, CapturedBytes: t.capture.estimateBytes(),
 	}
@@ -146,6 +147,11 @@ func NewCheckRefusal(check proposal.Check, result model.CheckResult) *model.Refu
 		Message: fmt.Sprintf("check %s returned %s", check.Name, count),
 		Hint:    "A check passes only if it returns no row. Correct the change or the check, and submit it again.",
 	}
+}
+
+// CheckOverwrites returns a *model.Refusal if the writes so far break the overwrite rule.
+func (o Outcome) CheckOverwrites() error {
+	return o.Overwrites.Check(func(rootOID uint32) bool { return o.IsReadable[rootOID] })
 }
 
 // ListDurations returns the time of each step, in the order of ListSteps.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/updatequeue"
 	"github.com/pgland/pgland/model"
@@ -30,9 +31,10 @@ type Step struct {
 
 // Program is a proposal file that is bound to one version of the schema.
 type Program struct {
-	File        *proposal.File
-	Catalog     *catalog.Catalog
-	BlindWrites []BlindWrite
+	File    *proposal.File
+	Catalog *catalog.Catalog
+	// Overwrites needs a call of Prepare before the first statement runs.
+	Overwrites overwrite.Rule
 	// OldestRunningXID, unless it is empty, is an xid8 such that the first rehearsal saw the writes of all earlier transactions.
 	OldestRunningXID string
 	// CapturesEachRow forbids the capture by statement, which lacks the age of each row version.
@@ -67,9 +69,13 @@ type boundStep struct {
 }
 
 // NewProgram binds file to tables. Every error is a *model.Refusal.
-func NewProgram(file *proposal.File, tables *catalog.Catalog, blindWrites []BlindWrite) (*Program, error) {
+func NewProgram(file *proposal.File, tables *catalog.Catalog) (*Program, error) {
 	file = file.QualifyImages(tables.IsAmbiguous)
-	program := &Program{File: file, Catalog: tables, BlindWrites: blindWrites, steps: map[Step]boundStep{}}
+	rule, err := overwrite.NewRule(file, tables)
+	if err != nil {
+		return nil, err
+	}
+	program := &Program{File: file, Catalog: tables, Overwrites: rule, steps: map[Step]boundStep{}}
 	for index, statement := range file.Statements {
 		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change", copyTarget: findCopyTarget(file, statement.Line)}
 	}

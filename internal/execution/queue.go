@@ -11,14 +11,14 @@ import (
 // replacementWriteCount is the number of pgland's rows that pgland.replace_functions writes.
 const replacementWriteCount = 2
 
-// SetQueue makes p, a new program of the result of queue.ExtendFile with the blind writes
+// SetQueue makes p, a new program of the result of queue.ExtendFile with the Overwrites.Analysis
 // of the original file, use queue. It does nothing if queue is nil.
 func (p *Program) SetQueue(queue *updatequeue.Queue) {
 	if queue == nil {
 		return
 	}
 	p.Queue = queue
-	p.BlindWrites = queue.ExtendBlindWrites(p.BlindWrites, p.Catalog)
+	p.Overwrites.Analysis = p.Overwrites.Analysis.InsertStatements(queue.LastIndex, len(queue.Tables))
 	for index := range p.File.Statements {
 		step := Step{StepStatement, index}
 		bound := p.steps[step]

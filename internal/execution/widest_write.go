@@ -82,6 +82,7 @@ func countFieldBytes(value string) int {
 // row's lock for too long. It returns a *model.Refusal if that is impossible. executed is nil if it is outdated.
 func (p *Program) OmitWideValues(widest WidestWrite, executed *footprint.Footprint) error {
 	p.omittedColumns = nil
+	p.Overwrites.OmitsValues = false
 	if widest.ByteCount <= maxLockedWriteBytes {
 		return nil
 	}
@@ -109,26 +110,24 @@ func (p *Program) OmitWideValues(widest WidestWrite, executed *footprint.Footpri
 		}
 	}
 	p.omittedColumns = omitted
+	p.Overwrites.OmitsValues = true
 	return nil
 }
 
-// canOmitColumn reports whether the analysis proves that nothing writes a column, and that no check, effect, key
-// or overwrite rule needs its captured values. An insert can replace a deleted row, which that rule then compares.
+// canOmitColumn reports whether the analysis proves that nothing writes a column, and that no check, effect or key
+// needs its captured values. The overwrite rule then judges a deleted row by its age.
 func (p *Program) canOmitColumn(root *catalog.Table, name string, executed *footprint.Footprint) bool {
 	index := root.FindColumn(name)
 	isInKey := slices.Contains(slices.Concat(root.Key, slices.Concat(root.UniqueKeys...)), name)
 	if executed.IsOpaque || index < 0 || len(root.Key) == 0 || isInKey || !slices.Contains(omissibleTypeOIDs, root.Columns[index].TypeOID) {
 		return false
 	}
-	isBlind := func(write BlindWrite) bool {
-		return write.CanReach(root) && (write.Table == "" || slices.Contains(write.Columns, name))
-	}
 	// The images compute a virtual column from the captured ones.
 	hasVirtualColumn := func(table *catalog.Table) bool {
 		return table.RootOID == root.OID && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsVirtual })
 	}
 	readsImages := p.readsImages(root)
-	if slices.ContainsFunc(p.BlindWrites, isBlind) || readsImages && slices.ContainsFunc(p.Catalog.Tables, hasVirtualColumn) {
+	if readsImages && slices.ContainsFunc(p.Catalog.Tables, hasVirtualColumn) {
 		return false
 	}
 	isHarmless := func(use footprint.TableUse) bool {

@@ -43,17 +43,6 @@ type access struct {
 	columns []string
 	// readsVersion is true if any update of a row matters, as it does for ctid and xmin.
 	readsVersion bool
-	// provenColumns lists the columns that the statement certainly reads in each row.
-	provenColumns []string
-	// provenReads is that of the analyzer.
-	provenReads map[tableColumn][]*access
-	// branch and statement are those of the environment.
-	branch    string
-	statement *statementReads
-	// selection is set for the only table of a query level.
-	selection *selection
-	// hasSeveralReferences is true in a CTE that is used more than once.
-	hasSeveralReferences bool
 	// hasInexactCondition is true if the conjuncts are a proper superset of the WHERE clause.
 	hasInexactCondition bool
 	// residuals lists the inexact conditions that depend on the row alone.
@@ -75,18 +64,8 @@ type access struct {
 	isEnforcedByIndex bool
 	// firstRows is set if only the first rows in some order are read.
 	firstRows *rowLimit
-	// equalities lists the columns that its conditions equate with another column, a variable or a parameter.
-	equalities []equality
-	// copiedColumns lists, by the name of a temporary table's column, those of its columns that were stored there.
-	copiedColumns map[string][]string
-	// computedColumns lists, by the name of a temporary table's column that is computed from its columns, those that the result can equal.
-	computedColumns map[string][]string
-	// arrayVariables names the variables that collect a value of each row. The two maps above have their names too.
-	arrayVariables []string
 	// tupleSource is an access whose tuple IDs select the rows.
 	tupleSource *access
-	// cursorReader is the cursor's access for WHERE CURRENT OF.
-	cursorReader *access
 	// lockMode is the row lock that the access needs. "" stands for SHARE.
 	lockMode string
 
@@ -114,13 +93,7 @@ type access struct {
 }
 
 func (a *analyzer) newAccess(kind accessKind, table *tableDefinition, env environment) *access {
-	created := &access{
-		kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, isInline: env.isInline,
-		branch: env.branch, statement: env.statement, provenReads: a.provenReads,
-	}
-	if env.statement != nil {
-		env.statement.accesses = append(env.statement.accesses, created)
-	}
+	created := &access{kind: kind, table: table, site: env.site, isNested: env.isNested, isImplicit: env.isImplicit, isInline: env.isInline}
 	created.isFirst = kind == accessScan && !env.site.isShared && (!env.isNested || !env.mayRepeat && !a.isWritten[table.RootOID])
 	env.site.inlinesNestedCode = env.site.inlinesNestedCode || env.isNested && env.isInline
 	a.accesses = append(a.accesses, created)

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/catalog"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/proposal/syntax"
 )
@@ -31,8 +32,8 @@ const tooComplexReason = "the statement is too complex"
 // Analysis is the static analysis of a proposal for one execution. It is not
 // safe for concurrent use.
 type Analysis struct {
-	// BlindWrites lists the writes that the overwrite rule applies to.
-	BlindWrites []BlindWrite
+	// Overwrites is the input of the overwrite rule.
+	Overwrites overwrite.Analysis
 	// SetvalMode is for the execution's calls of setval.
 	SetvalMode SetvalMode
 	// Limits bounds RecordBaseline. Analyze sets it to [DefaultLimits].
@@ -86,8 +87,6 @@ type Analysis struct {
 	hasExplicitCollation bool
 	rootSites            map[Origin]*site
 
-	dynamicInputs []dynamicInput
-
 	tracer    *Tracer
 	isPlanned bool
 	reads     []*plannedRead
@@ -105,7 +104,6 @@ func (a *Analysis) ChangesMeaning() bool {
 type analyzer struct {
 	*Analysis
 	analysisPass
-	valueFlow
 	schema *schema
 	sites  []*site
 	// sharedSites holds the sites of functions, triggers and constraints by a key
@@ -119,17 +117,14 @@ type analyzer struct {
 	// inserts holds the inserts so far by root OID.
 	inserts map[uint32][]*write
 	// isWritten has the root OIDs of all writes so far.
-	isWritten map[uint32]bool
-	// provenReads holds, in the order of execution, the accesses that certainly read a column.
-	provenReads map[tableColumn][]*access
-	// blindColumns holds the columns that can have a value from the proposal so far.
-	blindColumns    map[tableColumn]bool
+	isWritten       map[uint32]bool
 	hasHiddenWrites bool
 	// subLinkOutputs holds the result of each subquery's latest analysis.
-	subLinkOutputs map[*pg.SubLink]*relation
-	boundCallCount int
-	blockCount     int
-	columnCount    int
+	subLinkOutputs   map[*pg.SubLink]*relation
+	boundCallCount   int
+	blockCount       int
+	quotedValueCount int
+	columnCount      int
 	// irreversibleFunction is one that stored code calls and that no proposal may.
 	irreversibleFunction string
 	setvalSites          []*site
@@ -159,48 +154,27 @@ type environment struct {
 	depth int
 	// These have the meaning that they have in an access.
 	isNested, isImplicit, isInline bool
-	// provesReads is true where a column reference is certain to be evaluated for
-	// each row, and is not part of a view, a policy or a default.
-	provesReads bool
-	// defersReads is true in a select list. See analyzeOutputValue.
-	defersReads bool
-	// isInCondition is true in a condition of SQL or PL/pgSQL, and in its subqueries.
-	isInCondition bool
-	// statement is nil in SQL that is stored in the catalog, outside functions.
-	statement *statementReads
-	// controllingReads decide whether the node runs, and selectingReads are those of them that have a part in either outcome.
-	controllingReads, selectingReads []readFlow
-	// assignedColumn is set in the value of a SET clause.
-	assignedColumn *column
-	// isFormatted is true if that value is a message or a document. It then proves only reads of assignedColumn.
-	isFormatted bool
-	// isConflictUpdate is true in ON CONFLICT DO UPDATE.
-	isConflictUpdate bool
-	// parameters describes the values of $1 and so on.
-	parameters []*column
-	// placeholders is set while foldText builds a template, and describes its unknown parts.
-	placeholders map[string]*column
-	// allowsComputedNames makes foldText return computedName for a quoted identifier that it does not know.
-	allowsComputedNames bool
 	// branch names the conditional code around the node. An earlier access has
 	// certainly run if its branch is a prefix of this one.
 	branch string
 	// mayRepeat is true in a DO block wherever code that follows in the text can have run before.
 	mayRepeat bool
-	// isInLoop is mayRepeat within or below a body that has a loop.
-	isInLoop bool
 	// searchPath is analysisPass.searchPath in the file's own text, and nil in stored SQL.
 	searchPath []string
 	// location has the current statement of a function or a DO block.
 	location Location
-	// isSessionCurrent makes the session's user and settings count as current data.
-	isSessionCurrent bool
 }
 
 // markOpaque records that the site can read and write what the analysis does not see.
 func (e environment) markOpaque(format string, arguments ...any) {
+	e.markUnknownTables(format, arguments...)
+	e.site.runsHiddenCode = !e.site.isReadOnly
+}
+
+// markUnknownTables is markOpaque for visible statements that can reach other tables than the analysis finds.
+func (e environment) markUnknownTables(format string, arguments ...any) {
 	e.markUnknownReads(format, arguments...)
-	e.site.hidesWrites, e.site.hiddenUpdates = !e.site.isReadOnly, hiddenUpdates{}
+	e.site.hidesWrites = !e.site.isReadOnly
 }
 
 // markUnknownReads is markOpaque for code whose writes are all visible.
@@ -212,7 +186,7 @@ func (e environment) markUnknownReads(format string, arguments ...any) {
 
 // enterDefinition returns the environment for SQL that is stored in the catalog.
 func (e environment) enterDefinition() environment {
-	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch, mayRepeat: e.mayRepeat, isInLoop: e.isInLoop}
+	return environment{site: e.site, scope: &scope{}, depth: e.depth + 1, isNested: e.isNested, isImplicit: e.isImplicit, isInline: e.isInline, branch: e.branch, mayRepeat: e.mayRepeat}
 }
 
 // Analyze determines what file can read and write. querier must be the session
@@ -223,39 +197,36 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 	if err != nil {
 		return nil, err
 	}
+	rule, err := overwrite.NewRule(file, tables)
+	if err != nil {
+		return nil, err
+	}
 	a.widenRecoverableWrites()
 	a.uses = a.listUseGroups()
 	a.schemaObjects = a.schema.objects
-	a.addWrittenRowReads()
+	a.addWrittenRowReads(&rule)
 	return a.Analysis, nil
 }
 
 func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, pass analysisPass) (*analyzer, error) {
-	allowedColumns, err := resolveOverwrites(file.Overwrites, tables)
-	if err != nil {
-		return nil, err
-	}
 	a := newAnalyzer(ctx, querier, tables)
 	a.analysisPass = pass
 	implicit := a.analyzeImplicitCode()
 	var origins []Origin
 	analyzePart := func(origin Origin, sql string) {
 		siteCount := len(a.sites)
-		env := environment{site: a.newSite(), scope: &scope{}, provesReads: true, isInline: true, branch: "file/", statement: &statementReads{}, searchPath: a.searchPath}
+		env := environment{site: a.newSite(), scope: &scope{}, isInline: true, branch: "file/", searchPath: a.searchPath}
 		*env.site = implicit
 		origins = append(origins, origin)
 		a.rootSites[origin] = env.site
 		a.analyzeFileText(sql, env)
-		a.analyzeCallers(origin.getOrder(), env)
 		a.markDefiningSites() // The order of analysis within a statement is not the order of evaluation.
 		a.definingSites = nil
 		a.hasHiddenWrites = a.hasHiddenWrites || slices.ContainsFunc(a.sites[siteCount:], (*site).isHidingWrites)
-		a.verifyProofs(&a.pendingProofs)
 	}
 	for index, statement := range file.Statements {
 		analyzePart(Origin{PartChange, index}, statement.SQL)
 	}
-	a.verifyProofs(&a.pendingUses) // A check's use proves nothing.
 	for index, check := range file.Checks {
 		analyzePart(Origin{PartCheck, index}, check.SQL)
 	}
@@ -287,10 +258,8 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()
-	a.BlindWrites = a.listBlindWrites(allowedColumns)
-	a.addGuardedColumns(a.BlindWrites)
-	a.BlindWrites = slices.Concat(a.BlindWrites, a.listFallbackWrites(), a.listTransfers())
-	return a, nil
+	a.Overwrites = a.describeOverwrites()
+	return a, a.schema.err
 }
 
 func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog) *analyzer {
@@ -302,8 +271,7 @@ func newAnalyzer(ctx context.Context, querier catalog.Querier, tables *catalog.C
 		},
 		schema:      &schema{ctx: ctx, querier: querier, catalog: tables, tables: map[uint32]*tableDefinition{}, objects: map[uint32]bool{}, createdObjects: newCreatedObjects()},
 		sharedSites: map[string]*sharedSite{}, temporaryTables: map[string]*temporaryTable{}, inserts: map[uint32][]*write{}, isWritten: map[uint32]bool{},
-		provenReads: map[tableColumn][]*access{}, blindColumns: map[tableColumn]bool{}, subLinkOutputs: map[*pg.SubLink]*relation{},
-		valueFlow: newValueFlow(),
+		subLinkOutputs: map[*pg.SubLink]*relation{},
 	}
 }
 
@@ -316,16 +284,13 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	}
 	statement := parseStatement(sql)
 	a.recordSearchPath(statement.GetVariableSetStmt())
-	env.provesReads = !createsBackup(statement.GetSelectStmt().GetIntoClause())
 	switch {
 	case statement == nil:
 		env.markOpaque("a statement cannot be parsed")
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		output := a.analyzeStatement(statement, env)
-		output.markAll(environment{})
-		output.consumeRows(false, env) // A function in the select list can transfer the values.
+		a.analyzeStatement(statement, env).markAll(environment{})
 	}
 }
 
@@ -346,7 +311,6 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 		if node.IntoClause != nil {
 			a.analyzeEventTriggers(env)
 			output.markAll(environment{})
-			output.consumeRows(false, env)
 			a.declareTemporaryTable(node.IntoClause, output, false, env)
 			return newOpenRelation()
 		}

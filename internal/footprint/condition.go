@@ -22,7 +22,6 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		}
 		return
 	}
-	env.isInCondition = true
 	t := translator{analyzer: a, env: env, restricted: restricted}
 	if link := getMembershipTest(condition); link != nil {
 		condition = &pg.Node{Node: &pg.Node_SubLink{SubLink: link}}
@@ -51,12 +50,9 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 			conjunct.residual = t.buildRowCondition(condition)
 		}
 	}
-	if isAccountedFor {
-		a.proveTestedColumns(condition, true, env)
-	} else {
-		a.readCondition(condition, env)
+	if !isAccountedFor {
+		a.readExpression(condition, env)
 	}
-	a.recordEqualities(condition, env)
 }
 
 // getMembershipTest returns condition if it is a subquery. For "x = (SELECT ...)"

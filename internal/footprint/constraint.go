@@ -30,15 +30,17 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		return
 	}
 	table := current.target.table
-	if table.HasRules || table.Kind == catalog.KindForeign || table.hasInheritanceChildren() {
-		env.markOpaque("%s is a foreign table, or has rules or inheritance children", table.QualifiedName)
+	if table.HasRules || table.Kind == catalog.KindForeign {
+		env.markOpaque("%s is a foreign table, or has rules", table.QualifiedName)
+	} else if table.hasInheritanceChildren() {
+		env.markUnknownTables("%s has inheritance children", table.QualifiedName)
 	}
 	a.writes = append(a.writes, current)
 	a.isWritten[table.RootOID] = true
 	if current.operation == operationInsert {
 		a.inserts[table.RootOID] = append(a.inserts[table.RootOID], current)
 	}
-	a.recordBlindColumns(current, env)
+	current.isNested = env.isNested
 	if current.operation == operationUpdate {
 		current.columns = addNames(current.columns, a.listTriggerColumns(table, operationUpdate)...)
 		for _, candidate := range table.Columns {
@@ -47,7 +49,7 @@ func (a *analyzer) addWrite(current *write, env environment) {
 			}
 		}
 		if containsAny(current.columns, table.PartitionColumns) { // The row can move to another partition.
-			a.addWrite(&write{operation: operationDelete, target: current.target}, env)
+			a.addWrite(&write{operation: operationDelete, target: current.target, isMove: true}, env)
 			a.addWrite(&write{operation: operationInsert, target: current.target}, env)
 			current.columns = addNames(current.columns, a.listTriggerColumns(table, operationInsert)...)
 		}
@@ -192,11 +194,6 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	effect := &write{operation: operationUpdate, target: shared.cascade, columns: slices.Clone(constraint.Columns)}
 	if cause.operation == operationDelete && action == actionCascade {
 		effect.operation, effect.columns = operationDelete, nil
-	}
-	if action != actionCascade { // SET NULL and SET DEFAULT store constants.
-		for _, name := range constraint.Columns {
-			a.blindColumns[tableColumn{child.RootOID, name}] = true
-		}
 	}
 	a.addWrite(effect, inner)
 }

@@ -22,15 +22,14 @@ const (
 
 // analyzeDynamicSQL analyzes the statements in the value of expression, and
 // returns false if they are not known.
-func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, usingValues []*column, env environment) bool {
+func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool {
 	_, statements, isKnown := a.parseDynamicSQL(expression, env)
 	if !isKnown {
 		return false
 	}
-	env.scope, env.parameters = &scope{commonTables: env.scope.commonTables}, usingValues
+	env.scope = &scope{commonTables: env.scope.commonTables}
 	env.depth++
 	for _, statement := range statements {
-		env.statement = &statementReads{}
 		a.analyzeStatement(statement.Node, env).markAll(environment{})
 	}
 	return true
@@ -66,13 +65,6 @@ func getSoleTarget(statement *pg.Node) *pg.Node {
 
 // foldText returns the value of a text expression, with a parameter for each quoted value.
 func (a *analyzer) foldText(node *pg.Node, env environment) (text string, isKnown bool) {
-	if text, isKnown = a.foldKnownText(node, env); !isKnown && env.placeholders != nil && node != nil {
-		return a.addPlaceholder(node, env), true
-	}
-	return text, isKnown
-}
-
-func (a *analyzer) foldKnownText(node *pg.Node, env environment) (text string, isKnown bool) {
 	switch expression := syntax.Unwrap(node).(type) {
 	case *pg.ColumnRef, *pg.A_Indirection:
 		return env.getVariableText(node)
@@ -127,9 +119,6 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		// quote_literal(NULL) makes the whole argument NULL.
 		return text, isKnown && (isQuotedValue || !strings.Contains(text, quotedPrefix))
 	case 'I':
-		if !isKnown && env.allowsComputedNames {
-			return computedName, true
-		}
 		// PostgreSQL quotes a name only if it must, and text can be appended to one that it leaves bare.
 		if statement := syntax.ParseExpression(text); text == strings.ToLower(text) && len(statement.GetColumnRef().GetFields()) == 1 &&
 			syntax.GetNames(statement.GetColumnRef().Fields)[0] == text {
@@ -137,7 +126,8 @@ func (a *analyzer) foldArgument(specifier byte, argument *pg.Node, env environme
 		}
 		return syntax.QuoteIdentifier(text), isKnown
 	}
-	return a.addQuotedValue(argument, env), specifier == 'L'
+	a.quotedValueCount = min(a.quotedValueCount+1, maxQuotedValues)
+	return fmt.Sprint("$", firstQuotedNumber+a.quotedValueCount), specifier == 'L'
 }
 
 // getVariableText returns the value of a variable or of an element of TG_ARGV.

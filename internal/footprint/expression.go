@@ -20,28 +20,10 @@ var (
 func (a *analyzer) readExpression(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		a.readsUser = a.readsUser || isUserNode(node)
-		a.recordCaseConstants(node, env)
-		if env.provesReads && ignoresValues(node, env.scope) {
-			conditional := env
-			conditional.provesReads = false
-			a.readExpression(node, conditional)
-			return false
-		}
-		if env.provesReads {
-			deriveColumn("", listWholeRowReads(node, env.scope)...).prove(env)
-		}
-		if _, isFieldTest := a.findFieldTest(node, env); env.provesReads && (isFieldTest || hasConditionalOperands(node, env)) {
-			a.readConditionalOperands(node, env)
-			return false
-		}
 		switch node := node.(type) {
 		case *pg.ColumnRef:
 			a.resolveColumn(node, env).mark(env)
 			return false
-		case *pg.ParamRef:
-			if env.provesReads {
-				a.getParameter(node, env).prove(env)
-			}
 		case *pg.SubLink:
 			a.readExpression(node.Testexpr, env)
 			a.analyzeSubLink(node, env)
@@ -51,18 +33,10 @@ func (a *analyzer) readExpression(root any, env environment) {
 			return false
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
-			if a.tracesConstants { // The call's analysis needs that of its arguments.
-				a.readArguments(node, env)
-			}
 			a.analyzeCall(name, node.Args, env)
-			a.recordCallSource(node, name, env)
 			if name == "nextval" {
 				env.site.addSequences(node)
 			}
-			if !a.tracesConstants {
-				a.readArguments(node, env)
-			}
-			return false
 		case *pg.A_Indirection: // (value).name can call the function name.
 			env.site.addTransactionIDRead(node)
 			for _, name := range syntax.GetNames(node.Indirection) {
@@ -74,30 +48,6 @@ func (a *analyzer) readExpression(root any, env environment) {
 			env.markUnknownReads("WHERE CURRENT OF is not analyzed")
 		}
 		return true
-	})
-}
-
-// readConditionalOperands is readExpression for a node that proves only the reads which listColumns finds.
-func (a *analyzer) readConditionalOperands(node any, env environment) {
-	conditional := env
-	conditional.provesReads = false
-	a.readExpression(node, conditional)
-	if !env.defersReads {
-		deriveColumn("", a.newColumnSearch(env).listColumns(node)...).prove(env)
-	}
-}
-
-// readArguments is readExpression for the arguments and the clauses of call.
-func (a *analyzer) readArguments(call *pg.FuncCall, env environment) {
-	unused := a.listUnusedArguments(call, env)
-	syntax.WalkChildren(call, func(child any) bool {
-		childEnv := env
-		// A select list proves its reads through listColumns, and a subquery there can still pass its value to the function's writes.
-		if !env.defersReads && slices.ContainsFunc(unused, func(argument *pg.Node) bool { return syntax.Unwrap(argument) == child }) {
-			childEnv.provesReads = false
-		}
-		a.readExpression(child, childEnv)
-		return false
 	})
 }
 
@@ -118,7 +68,6 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	}
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
 	a.subLinkOutputs[link] = output
-	output.consumeRows(link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK && link.SubLinkType != pg.SubLinkType_ARRAY_SUBLINK, env)
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll(env)
 	}
@@ -132,20 +81,15 @@ func (a *analyzer) analyzeValue(node *pg.Node, env environment) *column {
 		return a.resolveColumn(reference, env)
 	}
 	a.readExpression(node, env)
-	return a.describeValue(node, env)
-}
-
-// analyzeOutputValue is analyzeValue for a select list, whose reads are proven when its column is used.
-func (a *analyzer) analyzeOutputValue(node *pg.Node, env environment) *column {
-	env.defersReads = true
-	value := a.analyzeValue(node, env)
-	if !env.provesReads || node.GetColumnRef() != nil || isLiteral(node) {
-		return value
+	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		if output := a.subLinkOutputs[link]; output != nil && len(output.columns) == 1 && !output.hasUnknownWidth {
+			return output.columns[0].copyValues("")
+		}
 	}
-	env.isInCondition = env.isInCondition || env.assignedColumn == nil // A later condition can test a copied field.
-	uses := a.describeUses(node, env)
-	value.usedColumns, value.operands, value.isFormatted = uses.usedColumns, uses.operands, uses.isFormatted
-	return value
+	if isLiteral(node) {
+		return &column{literals: []*pg.Node{node}}
+	}
+	return &column{isGenerated: isGeneratorCall(node)}
 }
 
 func isGeneratorCall(node *pg.Node) bool {

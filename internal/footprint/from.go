@@ -44,12 +44,12 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, lateral *scope, env environmen
 	case *pg.RangeFunction:
 		a.readExpression(node.Functions, inner)
 		env.site.inlinesNestedCode = env.site.inlinesNestedCode || syntax.Contains(node.Functions, a.isUserCall)
-		output := &relation{hasUnknownWidth: true, areUnknownConstant: a.isConstant(node.Functions, inner)}
+		output := newOpenRelation()
 		call := node.Functions[0].GetList().GetItems()[0].GetFuncCall()
 		_, output.name = syntax.SplitName(call.GetFuncname())
 		if literals := a.listUnnestedLiterals(node); literals != nil {
 			output.hasUnknownWidth = false
-			output.columns = []*column{{name: cmp.Or(node.Alias.GetAliasname(), output.name), literals: literals, isConstant: true}}
+			output.columns = []*column{{name: cmp.Or(node.Alias.GetAliasname(), output.name), literals: literals}}
 		}
 		return newItemScope(output.applyAlias(node.Alias, env))
 	default: // XMLTABLE and JSON_TABLE
@@ -86,7 +86,7 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, lateral *scope, env environmen
 	} else {
 		nullable = append(nullable, left.listColumns()...)
 	}
-	env.scope, env.provesReads = joined, env.provesReads && !keepsLeft && !keepsRight // An outer join has a row whatever its condition reads.
+	env.scope = joined
 	a.applyCondition(join.Quals, restricted, env)
 	if join.IsNatural || len(join.UsingClause) > 0 {
 		a.mergeJoinColumns(join, left, right, restricted, env)
@@ -94,7 +94,7 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, lateral *scope, env environmen
 	// Removing a row of the nullable side adds a null-extended row, so later
 	// conditions do not restrict that side.
 	for _, current := range nullable {
-		current.isPushable, current.source = false, min(current.source, sourceDataOrNull)
+		current.isPushable = false
 	}
 	if join.Alias != nil {
 		return newItemScope(joined.output.copyRelation().applyAlias(join.Alias, env))
@@ -121,9 +121,6 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 		leftColumn, rightColumn := left.output.getColumn(name), right.output.getColumn(name)
 		result := deriveColumn(name, leftColumn, rightColumn)
 		result.mark(env)
-		if env.provesReads {
-			recordEquality(leftColumn, rightColumn)
-		}
 		for _, pair := range [][2]*column{{leftColumn, rightColumn}, {rightColumn, leftColumn}} {
 			if target := pair[0]; target.isPushable && slices.Contains(restricted, target) {
 				target.access.conjuncts = append(target.access.conjuncts, newJoinTerm(target.attribute, pair[1]))
@@ -150,7 +147,6 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 func (a *analyzer) openRelation(name *pg.RangeVar, env environment) *relation {
 	var opened *relation
 	if common := env.scope.findCommonTable(name.Relname); common != nil && name.Schemaname == "" {
-		common.recordReference()
 		opened = common.copyRelation()
 	} else if reference, isImage := proposal.GetImageReference(name); isImage {
 		opened = a.openImage(reference, env)
@@ -232,10 +228,6 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 func (a *analyzer) openTable(table *tableDefinition, env environment) *relation {
 	opened := newTableRelation(a.newAccess(accessScan, table, env))
 	opened.isTable = true
-	for _, current := range opened.columns {
-		current.source = getDataSource(a.holdsCurrentData(table, current.name, env))
-		current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
-	}
 	a.readPolicies(opened, env)
 	if table.hasInheritanceChildren() {
 		// The analysis tracks writes per partition tree, not per inheritance hierarchy.

@@ -10,17 +10,12 @@ import (
 
 func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *relation {
 	env = a.enterLevel(statement.WithClause, env)
-	source, sourceEnv := &relation{}, env
+	source := &relation{}
 	if statement.SelectStmt != nil {
-		sourceEnv.provesReads = env.provesReads && !a.fillsBackup(statement)
-		source = a.analyzeStatement(statement.SelectStmt, sourceEnv)
-		source.consumeRows(false, sourceEnv)
-		source.markAll(environment{})
+		source = a.analyzeStatement(statement.SelectStmt, env)
+		source.markAll(env)
 	}
 	target := a.openTarget(statement.Relation, env)
-	if target.base != nil {
-		a.recordInsertedReads(statement, source, target.base, sourceEnv)
-	}
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
 	if target.base != nil {
@@ -56,7 +51,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		switch {
 		case !target.isWritable(current):
 		case source.hasUnknownWidth || len(names) > 0 && len(names[index].GetResTarget().Indirection) > 0:
-			values[current.attribute.Name] = &column{isConstant: source.isConstant(), mayBeDefault: true}
+			values[current.attribute.Name] = &column{mayBeDefault: true}
 		case index < len(source.columns):
 			values[current.attribute.Name] = source.columns[index]
 		}
@@ -66,25 +61,16 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 	for _, name := range table.ListColumnNames() {
 		current := table.Attributes[name]
 		if values[name] == nil || values[name].isDefault || current.IsIdentity && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
-			values[name] = &column{
-				mayBeDefault: true,
-				isGenerated:  current.IsIdentity || isGeneratorCall(current.defaultExpression),
-				isConstant:   !current.IsIdentity && a.isConstant(current.defaultExpression, env.enterDefinition()),
-				source:       max(getDataSource(current.IsIdentity), a.classifySource(current.defaultExpression, env.enterDefinition())),
-			}
+			values[name] = &column{mayBeDefault: true, isGenerated: current.IsIdentity || isGeneratorCall(current.defaultExpression)}
 		}
 		if values[name].mayBeDefault {
 			env.site.addDefaultSequences(current)
 		}
 		if slices.Contains(triggerColumns, name) {
-			values[name] = &column{isConstant: a.tracesConstants && values[name].isConstant && !values[name].mayBeDefault}
+			values[name] = &column{}
 		}
 		if values[name].isGenerated {
 			insert.generatedColumns = append(insert.generatedColumns, name)
-		}
-		if !values[name].isCurrent() {
-			insert.blindColumns = append(insert.blindColumns, name)
-			a.recordStoredConstants(table, name, values[name])
 		}
 		insert.insertedRows = append(insert.insertedRows, newInsertedTerm(current, values[name]))
 	}
@@ -108,13 +94,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	excluded := &relation{name: "excluded", hasUnknownWidth: target.hasUnknownWidth}
 	for _, current := range target.columns {
 		if target.isWritable(current) {
-			value := values[current.attribute.Name]
-			if !value.mayBeDefault && !value.isGenerated {
-				recordEquality(current, value)
-			}
-			excluded.columns = append(excluded.columns, &column{
-				name: current.name, isConstant: value.isConstant, source: value.source, constants: value.listConstants(), usedColumns: []*column{value},
-			})
+			excluded.columns = append(excluded.columns, &column{name: current.name})
 		}
 	}
 	if arbiter := target.base; arbiter != nil {
@@ -124,10 +104,9 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 		arbiter.conjuncts = []*term{findCollidingRows(arbiter, conflict.Infer, target, values)}
 	}
 	env.scope.relations = append(env.scope.relations, excluded)
-	a.readCondition(conflict.WhereClause, env)
+	a.readExpression(conflict.WhereClause, env)
 	if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
-		env.isConflictUpdate = true
-		a.analyzeAssignments(target, conflict.TargetList, env)
+		a.analyzeAssignments(target, conflict.TargetList, []*pg.Node{conflict.WhereClause}, env)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 // enterLevel returns an environment with a new query level that has the CTEs of with.
 func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment {
 	env.scope = &scope{parent: env.scope, commonTables: map[string]*relation{}}
-	env.defersReads = false
 	tables := env.scope.commonTables
 	if with.GetRecursive() {
 		for _, node := range with.Ctes {
@@ -63,11 +62,9 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 				current.selectingColumns = current.columns
 			}
 		}
-		wholeSelection := a.findWholeSelection(query, sole, env)
 		if query == env.location.Fragment.Node.GetSelectStmt() { // An outer query's conditions can be evaluated before the lock.
 			recordRowLocks(query, env.scope)
 		}
-		env.scope.isGrouped = len(query.GroupClause) > 0 && !syntax.Contains(query.GroupClause, isNodeOf[*pg.GroupingSet])
 		output = a.analyzeTargets(query.TargetList, env)
 		if len(query.LockingClause) > 0 {
 			env.site.sessionUse.TakesExplicitLock = true
@@ -75,10 +72,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 				a.recordRechecks(item.base, query)
 			}
 		}
-		if fragment := env.location.Fragment; fragment.IsCursor && query == fragment.Node.GetSelectStmt() {
-			a.recordCursor(cmp.Or(fragment.OpenedCursor, fragment.Target), query, output, env)
-		}
-		output.base, output.wholeSelection = sole, wholeSelection
+		output.base = sole
 		recordRowLimit(query, output, env.scope)
 	}
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
@@ -87,21 +81,19 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		output.markAll(environment{})
 		output.disablePushdown().base = nil
 	}
-	sortEnv := env
-	sortEnv.provesReads = false // An order or a grouping tests no value: LIMIT can admit every row.
 	for _, order := range query.SortClause {
 		key := order.GetSortBy().GetNode()
 		if output.isOpen() || len(query.FromClause) == 0 {
 			output.markAll(environment{})
 		}
-		output.markSelected(sortEnv, func(index int, name string) bool {
+		output.markSelected(env, func(index int, name string) bool {
 			return name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
 		})
 	}
 	for _, clause := range []any{query.SortClause, query.DistinctClause, query.GroupClause, query.WindowClause, query.LimitCount, query.LimitOffset} {
-		a.readExpression(clause, sortEnv)
+		a.readExpression(clause, env)
 	}
-	a.readCondition(query.HavingClause, env)
+	a.readExpression(query.HavingClause, env)
 	return output, env
 }
 
@@ -130,18 +122,9 @@ func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *r
 	left, right := a.analyzeSelect(query.Larg, env), a.analyzeSelect(query.Rarg, env)
 	left.markAll(environment{})
 	right.markAll(environment{})
-	isConstant := left.isConstant() && right.isConstant()
-	output := &relation{hasUnknownWidth: left.hasUnknownWidth, areUnknownConstant: isConstant}
-	for index, current := range left.columns {
-		united := &column{name: current.name, isConstant: isConstant}
-		if !left.hasUnknownWidth && !right.hasUnknownWidth && index < len(right.columns) {
-			united = mergeValues(current, right.columns[index])
-			united.literals, united.usedColumns = nil, []*column{current, right.columns[index]}
-			if rows := uniteDocuments(current.getDocument(), right.columns[index].getDocument()); query.Op == pg.SetOperation_SETOP_UNION && rows.hasConstantRow {
-				united.document = rows
-			}
-		}
-		output.columns = append(output.columns, united)
+	output := &relation{hasUnknownWidth: left.hasUnknownWidth}
+	for _, current := range left.columns {
+		output.columns = append(output.columns, &column{name: current.name})
 	}
 	return output
 }
@@ -150,23 +133,13 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 	output := &relation{}
 	for rowIndex, row := range rows {
 		for index, cell := range row.GetList().GetItems() {
-			value := a.analyzeOutputValue(cell, env)
+			value := a.analyzeValue(cell, env)
 			value.mark(environment{})
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
-				output.columns = append(output.columns, &column{isConstant: true, source: sourceData, isGenerated: true, isDefault: true})
+				output.columns = append(output.columns, &column{isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
-			if a.tracesConstants && rowIndex == 0 {
-				result.constants = value.listConstants()
-			} else if a.tracesConstants {
-				result.mergeConstants(value)
-			}
-			if result.isConstant = result.isConstant && value.isConstant; !isLiteral(cell) {
-				result.usedColumns = append(result.usedColumns, value)
-			}
-			result.source = min(result.source, value.source)
-			result.document = uniteDocuments(result.document, value.getDocument())
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil
@@ -187,7 +160,7 @@ func isStar(node *pg.Node) bool { return syntax.IsStar(node) }
 
 // analyzeTargets analyzes a select list or a RETURNING list.
 func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation {
-	output := &relation{areUnknownConstant: true}
+	output := &relation{}
 	for _, node := range targets {
 		target := node.GetResTarget()
 		if len(output.columns) > maxLevelColumns {
@@ -195,9 +168,8 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 			return newOpenRelation()
 		}
 		if !isStar(target.Val) {
-			value := *a.analyzeOutputValue(target.Val, env)
+			value := *a.analyzeValue(target.Val, env)
 			value.name = cmp.Or(target.Name, getOutputName(target.Val))
-			value.isFromStar = false
 			output.columns = append(output.columns, &value)
 			continue
 		}
@@ -206,13 +178,9 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 			a.readExpression(target.Val, env)
 			expanded = newOpenRelation()
 		}
-		for _, current := range expanded.copyRelation().columns {
-			current.isFromStar = true
-			output.columns = append(output.columns, current)
-		}
+		output.columns = append(output.columns, expanded.copyRelation().columns...)
 		if expanded.hasUnknownWidth {
 			output.hasUnknownWidth = true
-			output.areUnknownConstant = output.areUnknownConstant && expanded.areUnknownConstant
 		}
 	}
 	// A condition on a column of an outer level does not restrict that level.

@@ -13,16 +13,7 @@ import (
 
 // markStoredColumns marks the columns of output, the result of env's statement, that can matter.
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
-	fragment := env.location.Fragment
-	a.recordResultSource(output, env)
-	defer a.storeFoundReads(env)
-	if !a.storeVariableReads(fragment.ListTargets(), output, env) {
-		resultEnv := env // Any other result is discarded, printed or returned.
-		resultEnv.provesReads = env.provesReads && (fragment.IsCondition || fragment.IsLoopHeader)
-		output.markAll(resultEnv)
-		return
-	}
-	targets := fragment.IntoTargets
+	targets := env.location.Fragment.IntoTargets
 	if len(targets) != 1 {
 		output.markAll(environment{})
 		return
@@ -52,36 +43,6 @@ func (a *analyzer) keepsColumnNames(variable *column, output *relation) bool {
 func (a *analyzer) listNamedRelations(names []*pg.Node) []relationDefinition {
 	schema, name := syntax.SplitName(names)
 	return slices.DeleteFunc(slices.Clone(a.schema.listRelations(name)), func(candidate relationDefinition) bool { return schema != "" && candidate.Schema != schema })
-}
-
-// resolveDeclaredType sets variable.rowType or variable.typeAttribute if its declaration names a table or a column.
-func (a *analyzer) resolveDeclaredType(variable *column) {
-	typeText, suffix, _ := strings.Cut(variable.typeText, "%")
-	if isRecordType(typeText) {
-		return
-	}
-	names, columnName := syntax.ParseExpression(typeText).GetColumnRef().GetFields(), ""
-	if len(names) > 0 && strings.EqualFold(strings.TrimSpace(suffix), "type") {
-		_, columnName = syntax.SplitName(names)
-		names = names[:len(names)-1]
-	}
-	if len(names) == 0 {
-		return
-	}
-	for _, candidate := range a.listNamedRelations(names) {
-		if a.catalog.GetTable(candidate.OID) == nil {
-			continue
-		}
-		switch table := a.schema.getTable(candidate.OID); {
-		case table == nil:
-		case columnName == "":
-			variable.rowType = table
-			return
-		case table.Attributes[columnName] != nil:
-			variable.typeAttribute = table.Attributes[columnName]
-			return
-		}
-	}
 }
 
 // listUsedFields returns, in lower case, the names that follow "variable." in source.

@@ -291,3 +291,21 @@ func limitComplexity(rows filter.Filter) (result filter.Filter, isWidened bool) 
 	}
 	return guard, true
 }
+
+// isJoinedByKey reports whether each row of left is also a row of right.
+func isJoinedByKey(left, right *access) bool {
+	var joined []string
+	var collect func(conjunct *term)
+	collect = func(conjunct *term) {
+		if source := conjunct.source; source != nil && source.access == right && source.attribute.Name == conjunct.attribute.Name {
+			joined = append(joined, conjunct.attribute.Name)
+		}
+		for _, operand := range conjunct.operands {
+			if conjunct.operator == filter.OperatorAnd {
+				collect(operand)
+			}
+		}
+	}
+	collect(combineTerms(filter.OperatorAnd, left.conjuncts...))
+	return left.tupleSource == right || len(left.table.Key) > 0 && containsAll(joined, left.table.Key)
+}

@@ -68,12 +68,12 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
 	a.recordFunctionSettings(function)
-	if a.getBody(function) == nil {
+	if function.body == nil {
 		a.lockErrors.addFunction(function, env.site)
 	}
 	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
-	case a.getBody(function) != nil:
+	case function.body != nil:
 		a.analyzeFunction(function, arguments, env)
 	case function.IsBuiltin && !slices.Contains(dynamicFunctions, function.Name):
 		a.analyzeBuiltinCall(function.Name, arguments, env)
@@ -136,18 +136,14 @@ func (a *analyzer) analyzeAggregate(aggregate *functionDefinition, env environme
 func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg.Node, env environment) {
 	key := fmt.Sprint("function ", function.OID)
 	parameters, isBound := bindParameters(function, arguments, a.boundCallCount < maxBoundCalls)
-	values, valuesKey := a.describeArguments(function, arguments, env)
-	values, hasReads := a.addArgumentReads(values, function, arguments, env)
-	if key, isBound = key+valuesKey, isBound || hasReads; isBound {
+	if isBound {
 		key += fmt.Sprint(" call ", a.boundCallCount+1)
 	}
-	shared, inner, isNew := a.enterSharedSite(key, env)
-	defer func() { a.functionSites[function.OID] = shared.site }()
+	_, inner, isNew := a.enterSharedSite(key, env)
 	if isNew {
-		if isBound || valuesKey != "" {
+		if isBound {
 			a.boundCallCount++
 		}
-		inner.parameters = values
 		inner.site.isReadOnly = function.Volatility != "v"
 		if inner.depth > maxCallDepth {
 			inner.markOpaque("function calls nest more than %d levels", maxCallDepth)
@@ -156,16 +152,12 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 		for _, parameter := range function.parameters {
 			a.readExpression(parameter.GetFunctionParameter().Defexpr, inner)
 		}
-		if isBound { // This analysis has one caller, whose reads precede it.
-			inner.branch, inner.controllingReads = env.branch+inner.branch, env.controllingReads
-		}
-		inner.provesReads = true
 		inner.site.changesContext = function.changesContext()
 		a.lockErrors.addFunction(function, inner.site)
 		if !function.isTemporary {
 			inner.location.FunctionOID = function.OID
 		}
-		a.analyzeProcedure(a.getBody(function), parameters, inner)
+		a.analyzeProcedure(function.body, parameters, inner)
 	}
 }
 
@@ -190,12 +182,12 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 		env.markOpaque("a DO block in %s is not analyzed", language)
 		return
 	}
-	body, err := a.parseDoBlock(text)
+	body, err := syntax.ParseDoBlock(text)
 	if err != nil {
 		env.markOpaque("a DO block is not analyzed: %v", err)
 		return
 	}
-	env.scope, env.parameters = &scope{}, nil
+	env.scope = &scope{}
 	env.location = Location{IsInFile: !env.isNested}
 	env.isNested = true
 	env.isInline = false
@@ -215,15 +207,13 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		env.site.addNontransactionalUse()
 	}
 	a.declareVariables(body, parameters, env)
-	storeParameterReads(body, parameters, env)
 	a.blockCount++
 	outerBranch, blockNumber, hasUnknownSQL := env.branch, a.blockCount, false
-	isInLoop, provesReads, hasOuterLoop, arguments := env.mayRepeat, env.provesReads, env.isInLoop, env.parameters
+	isInLoop := env.mayRepeat
 	if body.HasReturn { // The code after the body can run although a part of the body has not.
 		outerBranch += fmt.Sprint(blockNumber, "/")
 	}
-	outcomes, outerReads, updates := outcomeReads{}, env.controllingReads, hiddenUpdates{isComplete: true}
-	for index, fragment := range body.Fragments {
+	for _, fragment := range body.Fragments {
 		if getReturnedName(fragment) != "" {
 			continue // A trigger that returns its row does not read it.
 		}
@@ -232,48 +222,25 @@ func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[strin
 		}
 		// The Branch of a declaration or of WHILE's condition does not show the loop around it.
 		env.mayRepeat = isInLoop || fragment.Branch != "" || fragment.Target != "" || fragment.IsCondition
-		env.isInLoop = hasOuterLoop || body.HasLoop && env.mayRepeat
 		env.location.Body = body
 		env.location.Fragment = fragment
-		env.provesReads = provesReads && !fragment.IsCursor
-		env.isInCondition = fragment.IsCondition
-		env.site.opensCursor = env.site.opensCursor || fragment.IsCursor && (fragment.IsDynamicSQL || a.callsWriter(fragment.Node))
-		env.parameters, env.statement = arguments, &statementReads{}
-		env.controllingReads, env.selectingReads = outcomes.listControllingReads(fragment, outerReads), outcomes.listSelectingReads(fragment)
-		widenConditionalVariables(env)
-		usingValues := a.describeUsingValues(env)
-		if fragment.IsExecuted && !fragment.IsDynamicSQL {
-			env.parameters = usingValues
-		}
 		output := a.analyzeStatement(fragment.Node, env)
-		output.consumeRows(len(fragment.ListTargets()) > 0, env)
 		a.markStoredColumns(output, env)
-		a.recordOutcomes(index, outcomes, env)
-		assignDocuments(output, env)
-		a.recordArrayVariables(env)
 		env.scope.assignVariables(fragment, output)
-		if a.assignText(fragment, env); a.tracesConstants {
-			a.assignConstants(output, env)
-		}
-		if fragment.IsExecuted {
-			a.recordTemplate(getSoleTarget(fragment.Node), usingValues, env)
-		}
-		if fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, usingValues, env) {
+		a.assignText(fragment, env)
+		if fragment.IsDynamicSQL && !a.analyzeDynamicSQL(fragment.Node, env) {
 			hasUnknownSQL = true
-			a.addHiddenUpdates(&updates, fragment.Node, env)
 		}
 		a.hasHiddenWrites = a.hasHiddenWrites || hasUnknownSQL && !env.site.isReadOnly
 	}
 	if hasUnknownSQL {
-		a.recordUnknownSQL(body, parameters, updates, env)
+		a.recordUnknownSQL(body, parameters, env)
 	}
 }
 
-// recordUnknownSQL handles a body whose dynamic SQL is known only as far as updates describes it.
-func (a *analyzer) recordUnknownSQL(body *syntax.Procedure, parameters map[string]*pg.Node, updates hiddenUpdates, env environment) {
-	updates.isComplete = updates.isComplete && !env.site.hidesWrites
+// recordUnknownSQL handles a body whose dynamic SQL is not known.
+func (a *analyzer) recordUnknownSQL(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
 	env.markOpaque("EXECUTE runs SQL that is computed at run time")
-	env.site.hiddenUpdates = updates
 	for _, fragment := range body.Fragments {
 		a.findCallsInText(fragment.Node, env)
 	}

@@ -15,18 +15,12 @@ type relation struct {
 	columns      []*column
 	// hasUnknownWidth is true if there are more columns at unknown positions.
 	hasUnknownWidth bool
-	// areUnknownConstant says whether those columns are constant.
-	areUnknownConstant bool
 	// base is the table that a write to this relation writes, if there is one.
 	base *access
 	// isTable is true for a table itself, as opposed to a view or a subquery.
 	isTable bool
 	// temporaryName is set for a temporary table.
 	temporaryName string
-	// wholeSelection is set if each row that it selects reaches this relation.
-	wholeSelection *selection
-	// isReferenced is true for a CTE after its first use.
-	isReferenced bool
 }
 
 func newOpenRelation() *relation { return &relation{hasUnknownWidth: true} }
@@ -34,11 +28,6 @@ func newOpenRelation() *relation { return &relation{hasUnknownWidth: true} }
 // isOpen reports whether the relation may have columns with unknown names.
 func (r *relation) isOpen() bool {
 	return r.hasUnknownWidth || slices.ContainsFunc(r.columns, func(current *column) bool { return current.name == "" })
-}
-
-func (r *relation) isConstant() bool {
-	return (!r.hasUnknownWidth || r.areUnknownConstant) &&
-		!slices.ContainsFunc(r.columns, func(current *column) bool { return !current.isConstant })
 }
 
 func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
@@ -66,7 +55,7 @@ func (r *relation) findColumn(name string) *column {
 	case 1:
 		return matches[0]
 	}
-	return deriveUncertainColumn(name, matches...)
+	return deriveColumn(name, matches...)
 }
 
 // getColumn is findColumn for a column that must exist. An unknown name can be
@@ -75,7 +64,7 @@ func (r *relation) getColumn(name string) *column {
 	if found := r.findColumn(name); found != nil {
 		return found
 	}
-	return &column{name: name, inputs: r.columns, isUncertain: name != "*", isWholeRow: name == "*", versionName: getVersionName(name), isConstant: r.isOpen() && r.isConstant()}
+	return &column{name: name, inputs: r.columns, versionName: getVersionName(name)}
 }
 
 // copyRelation returns a copy with its own columns, so that each FROM item can
@@ -108,9 +97,8 @@ func (r *relation) applyAlias(alias *pg.Alias, env environment) *relation {
 
 func (r *relation) renameColumns(names []*pg.Node, env environment) {
 	if len(names) > 0 && r.hasUnknownWidth {
-		env.provesReads = false // The query need not use the renamed columns.
 		r.markAll(env)
-		r.columns, r.areUnknownConstant = nil, r.isConstant()
+		r.columns = nil
 	}
 	for index, name := range syntax.GetNames(names) {
 		if index < len(r.columns) {
@@ -132,8 +120,6 @@ type scope struct {
 	variables map[string]*column
 	// triggerTexts holds the values of special variables such as tg_table_name.
 	triggerTexts map[string]string
-	// isGrouped is true if each result row of the level has at least one input row for its aggregates.
-	isGrouped bool
 	// returningTarget is what unknown qualifiers denote in a RETURNING list,
 	// where PostgreSQL 18 provides "old", "new" and aliases for them.
 	returningTarget *relation
@@ -144,7 +130,6 @@ func (s *scope) addItems(other *scope) {
 	s.relations = append(s.relations, other.relations...)
 	s.output.columns = append(s.output.columns, other.output.columns...)
 	if other.output.hasUnknownWidth {
-		s.output.areUnknownConstant = other.output.areUnknownConstant && (s.output.areUnknownConstant || !s.output.hasUnknownWidth)
 		s.output.hasUnknownWidth = true
 	}
 }
@@ -205,22 +190,19 @@ func (s *scope) resolve(reference *pg.ColumnRef) *column {
 		found = item.getColumn(name)
 	} else if len(qualifier) > 1 { // pgland_new.SCHEMA.TABLE.COLUMN, or a label
 		if item := s.findRelation(qualifier[len(qualifier)-1:]); item != nil {
-			found = deriveUncertainColumn(name, item.columns...)
+			found = deriveColumn(name, item.columns...)
 		}
 	}
 	variable := s.findVariable(names[0])
 	switch {
 	case variable != nil && found != nil: // #variable_conflict decides.
-		found = deriveUncertainColumn(name, found)
+		found = deriveColumn(name, found)
 	case variable != nil && len(qualifier) == 0:
 		return variable
 	case variable != nil && variable.fields != nil && len(qualifier) == 1:
-		found = variable.describeField(variable.fields.getColumn(name), name)
+		found = variable.fields.getColumn(name)
 	case variable != nil:
-		found = variable.describeField(&column{name: name, isConstant: variable.isConstant, source: variable.source}, name)
-		if variable.rowType != nil && len(qualifier) == 1 {
-			found.typeAttribute = variable.rowType.Attributes[name]
-		}
+		found = &column{name: name}
 	}
 	for level := s; level != nil; level = level.parent {
 		isRowVersion := names[0] == "old" || names[0] == "new"
@@ -240,7 +222,7 @@ func getOrUnknown(found *column) *column {
 
 func (s *scope) resolveUnqualified(name string) *column {
 	if name == "*" || name == "tableoid" || slices.Contains(versionColumns, name) {
-		found := &column{name: name, isUncertain: name != "*", isWholeRow: name == "*", versionName: getVersionName(name)}
+		found := &column{name: name, versionName: getVersionName(name)}
 		for level := s; level != nil && (name != "*" || level == s); level = level.parent {
 			if name != "*" && len(found.inputs) == 0 && len(level.relations) == 1 && level.relations[0].isTable {
 				return level.relations[0].getColumn(name)
@@ -253,11 +235,11 @@ func (s *scope) resolveUnqualified(name string) *column {
 	var innerCandidate, found *column
 	for level := s; level != nil && found == nil; level = level.parent {
 		if found = level.output.findColumn(name); found == nil && level.output.isOpen() && innerCandidate == nil {
-			innerCandidate = &column{name: name, isUncertain: true, isConstant: level.output.areUnknownConstant}
+			innerCandidate = &column{name: name}
 		}
 	}
 	if item := s.findRelation([]string{name}); found == nil && item != nil {
-		found = &column{name: name, inputs: item.columns, isWholeRow: true, isConstant: item.isConstant()}
+		found = &column{name: name, inputs: item.columns}
 	}
 	if innerCandidate == nil {
 		return found

@@ -26,16 +26,15 @@ type site struct {
 	// opaqueReason is set if the site can read or write what the analysis does not see.
 	opaqueReason string
 	// hidesWrites is true if that can be a write.
-	hidesWrites    bool
-	hiddenUpdates  hiddenUpdates
+	hidesWrites bool
+	// runsHiddenCode is true if such a write can come from a statement that the analysis does not see.
+	runsHiddenCode bool
 	untrackedKinds []UntrackedKind
 	sessionUse     SessionUse
 	readsCurrval   bool
 	// inlinesNestedCode is true if the plan of the site's own statement can have a nested access.
 	inlinesNestedCode bool
 	hasImplicitAccess bool
-	// opensCursor is true if the site leaves a query, which may write, for later statements to run.
-	opensCursor bool
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool
@@ -129,7 +128,7 @@ func (a *analyzer) enterSharedSite(key string, env environment) (shared *sharedS
 func (a *analyzer) propagateSiteProperties(origins []Origin) {
 	for _, ambiguous := range a.ambiguousSites {
 		if a.changesSettings || a.hasFunctionSettings {
-			environment{site: ambiguous}.markOpaque("a table name depends on a search path that can change")
+			environment{site: ambiguous}.markUnknownTables("a table name depends on a search path that can change")
 		}
 	}
 	propagateFlag(a.sites, func(current *site) *bool { return &current.isDeferred })

@@ -23,7 +23,7 @@ func (r *relation) isWritable(current *column) bool { return r.base != nil && cu
 func (a *analyzer) analyzeUpdate(statement *pg.UpdateStmt, env environment) *relation {
 	env = a.enterLevel(statement.WithClause, env)
 	target := a.openFilteredTarget(statement.Relation, statement.FromClause, statement.WhereClause, env)
-	changedColumns := a.analyzeAssignments(target, statement.TargetList, env)
+	changedColumns := a.analyzeAssignments(target, statement.TargetList, []*pg.Node{statement.WhereClause}, env)
 	return a.analyzeReturning(statement.ReturningList, target, func(name string) bool { return !slices.Contains(changedColumns, name) }, env)
 }
 
@@ -31,10 +31,6 @@ func (a *analyzer) analyzeDelete(statement *pg.DeleteStmt, env environment) *rel
 	env = a.enterLevel(statement.WithClause, env)
 	target := a.openFilteredTarget(statement.Relation, statement.UsingClause, statement.WhereClause, env)
 	a.addWrite(&write{operation: operationDelete, target: target.base}, env)
-	a.recordTemporaryDelete(target.temporaryName)
-	if statement.WhereClause == nil && len(statement.UsingClause) == 0 {
-		a.recordTemporaryTruncation(target.temporaryName, env)
-	}
 	return a.analyzeReturning(statement.ReturningList, target, func(string) bool { return true }, env)
 }
 
@@ -45,14 +41,8 @@ func (a *analyzer) openFilteredTarget(name *pg.RangeVar, from []*pg.Node, condit
 	a.applyCondition(condition, env.scope.listColumns(), env)
 	if target.base != nil {
 		target.base.isPlainTarget = true
-		target.base.cursorReader = a.findCursorReader(target.base, condition, env)
 		target.base.selectingColumns = target.base.columns
 		a.recordRechecks(target.base, condition)
-	}
-	if len(from) == 0 {
-		if selected := a.recordSelection(target.base, condition, env); selected != nil {
-			selected.isConsumed = name.Inh
-		}
 	}
 	return target
 }
@@ -65,69 +55,44 @@ func (a *analyzer) recordRechecks(target *access, expressions any) {
 	}
 }
 
-// analyzeAssignments analyzes a SET list and returns the columns that can change.
-func (a *analyzer) analyzeAssignments(target *relation, assignments []*pg.Node, env environment) []string {
-	update := &write{operation: operationUpdate, target: target.base, assignedValues: map[string]*column{}}
-	update.assignedExpressions, update.isInBody = map[string]*pg.Node{}, env.location.Body != nil
+// analyzeAssignments analyzes a SET list and returns the columns that can change. conditions are true for each updated row.
+func (a *analyzer) analyzeAssignments(target *relation, assignments, conditions []*pg.Node, env environment) []string {
+	update := &write{operation: operationUpdate, target: target.base}
 	a.recordRechecks(target.base, assignments)
-	conditionColumns := target.listProvenColumns()
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
 		assigned, value := target.getColumn(assignment.Name), syntax.GetAssignedValue(assignment.Val)
 		if !target.isWritable(assigned) {
 			a.readExpression(node, env)
-			a.recordTemporaryUpdate(target.temporaryName, assignment.Name, value, env)
+			a.clearTemporaryValues(target.temporaryName, env)
 			continue
 		}
 		name := assigned.attribute.Name
-		update.columns, update.assignedExpressions[name] = addNames(update.columns, name), value
-		env := env
-		env.assignedColumn, env.isFormatted = assigned, isFormatted(value)
+		update.columns = addNames(update.columns, name)
+		if a.isExemptAssignment(assigned, assignment, conditions, env) {
+			update.exemptColumns = addNames(update.exemptColumns, name)
+		}
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
-			a.recordFieldAssignment(assigned)
-			assigned.mark(environment{}) // That is no read of the part that is replaced.
+			assigned.mark(env)
 			a.readExpression(node, env)
-			if a.recordAssignedReads(assigned, value, false, env); a.classifySource(value, env) == sourceUnknown {
-				update.addBlindColumn(name, a.isConstant(value, env))
-			}
 			continue
 		}
-		a.recordWholeAssignment(assigned, value, env)
 		if sum := parseSum(value, assigned, env.scope); sum != nil {
 			update.sums = append(update.sums, *sum)
-			env.assignedColumn = &column{} // The operands replace no value.
-			operands := slices.Concat(sum.Added, sum.Subtracted)
-			if a.readExpression(operands, env); slices.ContainsFunc(operands, func(operand *pg.Node) bool { return !isLiteral(operand) }) {
-				update.computedColumns = addNames(update.computedColumns, name)
-			}
-			for _, operand := range operands {
-				a.recordAssignedReads(assigned, operand, true, env)
-			}
+			a.readExpression(slices.Concat(sum.Added, sum.Subtracted), env)
 			continue
 		}
-		isDefault := value.GetSetToDefault() != nil
-		if isDefault {
+		if value.GetSetToDefault() != nil {
 			value = assigned.attribute.defaultExpression
 			env.site.addDefaultSequences(assigned.attribute)
 		}
-		source := a.analyzeValue(value, env)
-		source.mark(env)
-		a.recordAssignedReads(assigned, value, false, env)
+		a.analyzeValue(value, env).mark(env)
 		if !containsTime(value) {
 			update.replacedColumns = addNames(update.replacedColumns, name)
 		}
-		if source.isCurrent() || assigned.attribute.IsIdentity && isDefault || assigned.attribute.IsGenerated {
-			update.computedColumns = addNames(update.computedColumns, name)
-			continue
-		}
-		update.addBlindColumn(name, source.isConstant)
-		update.assignedValues[name] = a.describeConditionalCall(value, source, env)
-		a.recordStoredConstants(target.base.table, name, source)
 	}
 	update.assignedColumns = update.columns
 	a.addWrite(update, env)
-	// A value that only flows back into its column is lost if a later write replaces it.
-	target.resetProvenColumns(addNames(conditionColumns, subtractNames(target.listProvenColumns(), update.assignedColumns)...))
 	return update.columns
 }
 
@@ -201,8 +166,6 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 		}
 	}
 	a.applyCondition(statement.JoinCondition, restricted, env)
-	joinColumns := target.listProvenColumns()
-	var previousKind pg.MergeMatchKind
 	for _, node := range statement.MergeWhenClauses {
 		clause, clauseEnv := node.GetMergeWhenClause(), env
 		if clause.MatchKind != pg.MergeMatchKind_MERGE_WHEN_MATCHED { // Only one side is visible.
@@ -213,27 +176,20 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 				clauseEnv.scope.addItems(source)
 			}
 		}
-		// A clause reads only its own rows, and tests those that earlier clauses leave.
-		if clause.MatchKind != previousKind && clause.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
-			target.resetProvenColumns(nil) // Any one conjunct of the join condition can have rejected these rows.
-		} else if clause.MatchKind != previousKind {
-			target.resetProvenColumns(joinColumns)
+		conditions := []*pg.Node{clause.Condition}
+		if clause.MatchKind == pg.MergeMatchKind_MERGE_WHEN_MATCHED {
+			conditions = append(conditions, statement.JoinCondition)
 		}
-		earlierColumns := target.listProvenColumns()
-		a.readCondition(clause.Condition, clauseEnv)
+		a.readExpression(clause.Condition, clauseEnv)
 		switch clause.CommandType {
 		case pg.CmdType_CMD_UPDATE:
-			a.analyzeAssignments(target, clause.TargetList, clauseEnv)
+			a.analyzeAssignments(target, clause.TargetList, conditions, clauseEnv)
 		case pg.CmdType_CMD_DELETE:
 			a.addWrite(&write{operation: operationDelete, target: target.base}, env)
-			a.recordTemporaryDelete(target.temporaryName)
 		case pg.CmdType_CMD_INSERT:
 			a.analyzeInsertedValues(target, clause.TargetList, a.analyzeValues([]*pg.Node{pg.MakeListNode(clause.Values)}, clauseEnv), clause.Override, clauseEnv)
 		default:
 		}
-		target.resetProvenColumns(earlierColumns)
-		a.proveTestedColumns(clause.Condition, false, clauseEnv)
-		previousKind = clause.MatchKind
 	}
 	return a.analyzeReturning(statement.ReturningList, target, isNeverUnchanged, env)
 }

@@ -22,19 +22,8 @@ type temporaryTable struct {
 	// types is set for a table that was created empty, and is parallel to its columns.
 	types   []*pg.TypeName
 	isEmpty bool
-	// hasDeletes is true once a scan can lack rows that were stored.
-	hasDeletes bool
 	// isUntracked is true once nested code writes the name. That can run again at any time.
 	isUntracked bool
-	// lastScan is the latest use of contents, by the site lastReader.
-	lastScan   *selection
-	lastReader *site
-	// selectingReads are those of the conditions that selected the rows.
-	selectingReads []*storedRead
-	// testedColumns has the columns that each statement which added rows has tested. It is nil while the table has no rows.
-	testedColumns map[tableColumn]bool
-	// branch is that of the statement that created the table.
-	branch string
 }
 
 // declareTemporaryTable records the creation of a table that holds the rows of source.
@@ -45,23 +34,13 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 		return &temporaryTable{contents: &relation{}}
 	}
 	env.site.addTemporaryWrite(name)
-	a.recordSelectedRows(name, env)
 	previous := a.temporaryTables[name]
-	declared := &temporaryTable{branch: env.branch, isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
-	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth, areUnknownConstant: source.areUnknownConstant}
+	declared := &temporaryTable{isUntracked: env.isNested || previous != nil && (previous.isUntracked || isOptional)}
+	declared.contents = &relation{hasUnknownWidth: source.hasUnknownWidth}
 	for _, current := range source.columns {
-		stored := current.copyValues(current.name)
-		stored.storedValues = []storedValue{{reads: a.storeReads(current, env)}}
-		declared.contents.columns = append(declared.contents.columns, stored)
+		declared.contents.columns = append(declared.contents.columns, current.copyValues(current.name))
 	}
 	declared.contents.renameColumns(into.ColNames, env)
-	for index, stored := range declared.contents.columns {
-		stored.recordCopy()
-		if index < len(source.columns) && !source.hasUnknownWidth {
-			source.columns[index].recordComputedCopy(stored.name)
-		}
-	}
-	declared.recordAddedRows(name, a.listTestedReads(env))
 	a.temporaryTables[name], a.usesSessionState = declared, true
 	if a.hidesRelation(into.Rel) {
 		env.markOpaque("the temporary table %s hides a permanent one", name)
@@ -71,7 +50,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 
 func (a *analyzer) declareEmptyTable(statement *pg.CreateStmt, env environment) {
 	declared := a.declareTemporaryTable(&pg.IntoClause{Rel: statement.Relation}, &relation{}, statement.IfNotExists, env)
-	declared.isEmpty, declared.testedColumns = true, nil
+	declared.isEmpty = true
 	for _, element := range statement.TableElts {
 		if definition := element.GetColumnDef(); definition != nil {
 			declared.contents.columns = append(declared.contents.columns, &column{name: definition.Colname})
@@ -90,26 +69,11 @@ func (a *analyzer) clearTemporaryValues(name string, env environment) {
 	}
 }
 
-// recordTemporaryUpdate records that the column columnName of the named table, if it is temporary, can get value.
-func (a *analyzer) recordTemporaryUpdate(name, columnName string, value *pg.Node, env environment) {
-	table := a.temporaryTables[name]
-	if !a.tracesConstants || table == nil || table.contents == nil || table.contents.findColumn(columnName) == nil {
-		a.clearTemporaryValues(name, env)
-		return
-	}
-	updated := table.contents.findColumn(columnName)
-	*updated = *mergeValues(updated, a.describeValue(value, env))
-}
-
 // recordTemporaryInsert records an insert of source into the columns names of a temporary table.
 func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *relation, env environment) {
 	table := a.temporaryTables[name]
-	if table != nil {
-		a.recordSelectedRows(name, env)
-		table.recordAddedRows(name, a.listTestedReads(env))
-	}
 	hasIndirection := slices.ContainsFunc(names, func(node *pg.Node) bool { return len(node.GetResTarget().Indirection) > 0 })
-	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested && !a.tracesConstants {
+	if table == nil || table.contents == nil || table.types == nil || source.hasUnknownWidth || hasIndirection || env.isNested {
 		a.clearTemporaryValues(name, env)
 		return
 	}
@@ -118,59 +82,15 @@ func (a *analyzer) recordTemporaryInsert(name string, names []*pg.Node, source *
 		if len(names) > 0 {
 			sourceIndex = slices.IndexFunc(names, func(node *pg.Node) bool { return node.GetResTarget().Name == previous.name })
 		}
-		reads := previous.listStoredReads(env)
 		if sourceIndex >= 0 && sourceIndex < len(source.columns) {
-			reads = append(reads, a.storeReads(source.columns[sourceIndex], env)...)
 			inserted = source.columns[sourceIndex].castValues(previous.name, table.types[position])
-			source.columns[sourceIndex].copyValues(previous.name).recordCopy()
-			source.columns[sourceIndex].recordComputedCopy(previous.name)
 		}
 		if !table.isEmpty {
 			inserted = mergeValues(previous, inserted)
 		}
-		inserted.storedValues = []storedValue{{reads: reads}}
 		table.contents.columns[position] = inserted
 	}
 	table.isEmpty = false
-}
-
-func (t *temporaryTable) openContents(env environment) *relation {
-	opened := t.contents.copyRelation()
-	scan := &selection{hasSeveralReferences: t.lastReader == env.site}
-	if t.lastReader == env.site {
-		t.lastScan.hasSeveralReferences = true
-	}
-	if t.lastScan, t.lastReader = scan, env.site; !t.hasDeletes {
-		opened.wholeSelection = scan
-	}
-	for _, current := range opened.columns {
-		current.scan = scan
-	}
-	return opened
-}
-
-// recordTemporaryDelete records a delete from the named table, if it is temporary.
-func (a *analyzer) recordTemporaryDelete(name string) {
-	if table := a.temporaryTables[name]; table != nil {
-		table.hasDeletes = true
-	}
-}
-
-// recordTemporaryTruncation records that env's statement removes all rows of the named table, if it is temporary.
-func (a *analyzer) recordTemporaryTruncation(name string, env environment) {
-	if table := a.temporaryTables[name]; table != nil && strings.HasPrefix(table.branch, env.branch) {
-		table.testedColumns = nil
-	}
-}
-
-// isEmptyQuery reports whether query, which may be nil, has LIMIT 0, WHERE false, or equates two different integers in WHERE.
-func isEmptyQuery(query *pg.SelectStmt) bool {
-	limit, truth := query.GetLimitCount().GetAConst().GetIval(), query.GetWhereClause().GetAConst().GetBoolval()
-	comparison := query.GetWhereClause().GetAExpr()
-	left, right := comparison.GetLexpr().GetAConst().GetIval(), comparison.GetRexpr().GetAConst().GetIval()
-	_, operator := syntax.SplitName(comparison.GetName())
-	return limit != nil && limit.Ival == 0 || truth != nil && !truth.Boolval ||
-		comparison.GetKind() == pg.A_Expr_Kind_AEXPR_OP && operator == "=" && left != nil && right != nil && left.Ival != right.Ival
 }
 
 // openTemporaryTable knows the values only outside loops and functions, where no
@@ -178,8 +98,8 @@ func isEmptyQuery(query *pg.SelectStmt) bool {
 func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environment) *relation {
 	opened := newOpenRelation()
 	if table := a.temporaryTables[name]; table != nil && table.contents != nil && !isTarget &&
-		(a.tracesConstants || !table.isUntracked && !env.isNested && !a.hasHiddenWrites && !a.hasComplexTemporaryTable) {
-		opened = table.openContents(env)
+		!table.isUntracked && !env.isNested && !a.hasHiddenWrites && !a.hasComplexTemporaryTable {
+		opened = table.contents.copyRelation()
 	}
 	opened.temporaryName = name
 	env.site.sessionUse.TemporaryReads = addNames(env.site.sessionUse.TemporaryReads, name)

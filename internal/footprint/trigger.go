@@ -13,6 +13,11 @@ import (
 // triggerTimingBefore is the bit of pg_trigger.tgtype for a BEFORE trigger.
 const triggerTimingBefore = 2
 
+// derivingTriggerFunctions are the C functions of PostgreSQL and its extensions that write no table.
+var derivingTriggerFunctions = []string{
+	"suppress_redundant_updates_trigger", "tsvector_update_trigger", "tsvector_update_trigger_column", "moddatetime", "insert_username", "autoinc",
+}
+
 func (t *triggerDefinition) firesOn(event operation) bool {
 	return t.statement == nil || operation(t.statement.Events)&event != 0
 }
@@ -36,7 +41,7 @@ func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure 
 	if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
 		return modelCompiledTrigger(trigger)
 	}
-	return a.getBody(function)
+	return function.body
 }
 
 // listAssignedFields returns the fields of NEW and OLD that body assigns.
@@ -127,7 +132,7 @@ func (a *analyzer) addTriggers(cause *write, env environment) {
 		if !trigger.firesOn(cause.operation) || len(columns) > 0 && !cause.changesAny(columns) {
 			continue
 		}
-		shared, inner, isNew := a.enterSharedSite(fmt.Sprintf("trigger %d %d %d %d", table.OID, position, cause.operation, a.constantVersions[table.RootOID]), env)
+		shared, inner, isNew := a.enterSharedSite(fmt.Sprintf("trigger %d %d %d", table.OID, position, cause.operation), env)
 		if cause.operation != operationInsert {
 			shared.targets = append(shared.targets, cause.target)
 		}
@@ -162,10 +167,6 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		rows := newTableRelation(image)
 		rows.name, rows.base = name, nil
 		for index, current := range rows.columns {
-			current.source = getDataSource(event == operationInsert && (current.attribute.IsIdentity || isGeneratorCall(current.attribute.defaultExpression)))
-			if !isOld {
-				current.constants = a.storedConstants[tableColumn{table.RootOID, current.name}]
-			}
 			if slices.Contains(assignedFields, current.name) {
 				rows.columns[index] = deriveColumn(current.name, current)
 			}
@@ -182,6 +183,5 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		env.scope.commonTables[transition.Name] = openRows(transition.Name, !transition.IsNew)
 	}
 	a.readExpression(trigger.statement.WhenClause, env)
-	env.provesReads = true
 	a.analyzeProcedure(body, map[string]*pg.Node{}, env)
 }

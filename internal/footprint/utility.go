@@ -32,17 +32,12 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.CreateTableAsStmt:
 		if node.Into.SkipData { // WITH NO DATA does not execute the query.
 			declared := a.declareTemporaryTable(&pg.IntoClause{Rel: node.Into.Rel}, &relation{}, node.IfNotExists, env)
-			declared.contents, declared.testedColumns = nil, nil
+			declared.contents = nil
 			break
 		}
-		env.provesReads = env.provesReads && !createsBackup(node.Into)
 		output := a.analyzeStatement(node.Query, env)
 		output.markAll(environment{})
-		output.consumeRows(false, env)
-		declared := a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
-		if isEmptyQuery(node.Query.GetSelectStmt()) {
-			declared.testedColumns = nil
-		}
+		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
 		a.declareEmptyTable(node, env)
 		a.checkTemporaryDefinition(node, env)
@@ -58,10 +53,8 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
-		env.provesReads = false // Nothing need fetch the rows.
 		env.location.Fragment = syntax.Fragment{Node: node.Query, IsCursor: true, OpenedCursor: node.Portalname}
 		a.analyzeStatement(node.Query, env).markAll(env)
-		env.site.opensCursor = true
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
 		a.lockErrors.constraintSites = append(a.lockErrors.constraintSites, env.site)
@@ -70,9 +63,6 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
 	case *pg.TruncateStmt:
 		env.site.addTemporaryWrite(anyName)
-		for _, table := range node.Relations {
-			a.recordTemporaryTruncation(table.GetRangeVar().GetRelname(), env)
-		}
 	case *pg.VacuumStmt, *pg.CommentStmt:
 		env.site.addTemporaryWrite(anyName)
 	case *pg.LockStmt:

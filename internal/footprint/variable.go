@@ -14,16 +14,7 @@ import (
 // variable with one assignment is known to hold nothing but those values and NULL.
 func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 	targets := fragment.ListTargets()
-	if query := fragment.Node.GetSelectStmt(); !fragment.IsLoopHeader && (query == nil || len(query.FromClause) > 0 || query.WhereClause != nil) {
-		output = output.copyRelation()
-		for _, current := range output.columns { // INTO assigns NULL if there is no row.
-			current.source = min(current.source, sourceDataOrNull)
-		}
-	}
 	for position, target := range targets {
-		for _, variable := range s.listAssignedVariables(target) {
-			variable.version++
-		}
 		variable := s.variables[target]
 		switch {
 		case variable == nil || variable.assignmentCount != 1 || output.hasUnknownWidth:
@@ -34,29 +25,6 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 			}
 		case len(targets) == len(output.columns):
 			variable.assignValues(output.columns[position])
-		default:
-			variable.source = output.getSource()
-		}
-	}
-}
-
-// widenConditionalVariables handles each variable whose only assignment an IF or a CASE can skip before
-// env's fragment. It can then hold NULL, whatever the data is.
-func widenConditionalVariables(env environment) {
-	for _, variable := range env.scope.variables {
-		if variable.assignmentCount != 1 || len(variable.storedValues) != 1 ||
-			strings.HasPrefix(env.branch, variable.storedValues[0].branch) || variable.isAssignedOnAllPaths(env) {
-			continue
-		}
-		values := []*column{variable}
-		if variable.fields != nil {
-			values = append(values, variable.fields.columns...)
-		}
-		for _, value := range values {
-			if value.isCurrent() {
-				value.source, value.constants = sourceUnknown, addLiterals(value.constants, []syntax.Literal{{IsNull: true}})
-				value.isOtherwiseCurrent, value.hasDataBranch, value.mayBeUnassigned = true, true, true
-			}
 		}
 	}
 }
@@ -64,7 +32,6 @@ func widenConditionalVariables(env environment) {
 // assignText records the value of a text variable with one assignment.
 func (a *analyzer) assignText(fragment syntax.Fragment, env environment) {
 	if variable := env.scope.variables[fragment.Target]; variable != nil && variable.assignmentCount == 1 && strings.EqualFold(strings.TrimSpace(variable.typeText), "text") {
-		variable.definition = getSoleTarget(fragment.Node)
 		if text, isKnown := a.foldText(getSoleTarget(fragment.Node), env); isKnown {
 			variable.text, variable.textBranch = text, env.branch
 		}
@@ -80,7 +47,9 @@ func (c *column) assignValues(source *column) {
 	if source.access != nil && strings.EqualFold(strings.TrimSpace(c.typeText), source.access.table.Name+"."+source.attribute.Name+"%type") {
 		values = source
 	}
-	c.access, c.attribute, c.source, c.isMarked, c.isProven = values.access, values.attribute, values.source, true, true
+	c.access = values.access
+	c.attribute = values.attribute
+	c.isMarked = true
 }
 
 // parseType returns nil unless the variable's type is a type name.
@@ -98,7 +67,7 @@ func (s *scope) listAssignedVariables(target string) (variables []*column) {
 	return variables
 }
 
-// declareVariables finds the variables that hold only constants, and those that hold only literals.
+// declareVariables finds the variables that hold only literals.
 func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
 	variables := map[string]*column{}
 	env.scope.variables = variables
@@ -109,8 +78,7 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		argument, isParameter := parameters[variable.Name]
 		// PL/pgSQL itself assigns "found" and the variables of CASE, whose names start with "__".
 		isKnown := variables[variable.Name] == nil && !body.HasHiddenAssignments && variable.Name != "found" && !strings.HasPrefix(variable.Name, "__")
-		declared := &column{name: variable.Name, typeText: variable.Type, isConstant: isKnown && (!isParameter || argument != nil)}
-		a.resolveDeclaredType(declared)
+		declared := &column{name: variable.Name, typeText: variable.Type}
 		if !isKnown || isParameter || slices.Contains(body.UntracedTargets, variable.Name) {
 			declared.assignmentCount = 1
 		}
@@ -119,9 +87,6 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 			declared.text, _ = syntax.GetStringConstant(argument)
 		} else if isKnown && !isParameter && variable.Type != "" {
 			declared.literals = []*pg.Node{}
-			if declared.assignmentCount == 0 && (declared.isJSON() || strings.HasSuffix(strings.TrimSpace(variable.Type), "]")) {
-				declared.document = mergeDocuments() // An assignment to a subscript treats NULL as empty.
-			}
 		}
 		// A variable can be declared with a collation, and a parameter takes that of any argument.
 		if a.schema.getImplicitCode().HasNondeterministicCollation && isPlainCast(declared.parseType(), &attribute{class: filter.ClassText}) {
@@ -130,9 +95,7 @@ func (a *analyzer) declareVariables(body *syntax.Procedure, parameters map[strin
 		}
 		variables[variable.Name] = declared
 	}
-	if a.findVariableValues(body, env); a.tracesConstants {
-		a.resetVariableConstants(env)
-	}
+	a.findVariableValues(body, env)
 }
 
 // findVariableValues weakens what is known about each variable by all its assignments.
@@ -140,7 +103,8 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 	variables := env.scope.variables
 	forgetValues := func(target string) {
 		for _, variable := range env.scope.listAssignedVariables(target) {
-			variable.literals, variable.isConstant, variable.text = nil, false, ""
+			variable.literals = nil
+			variable.text = ""
 		}
 	}
 	for _, target := range body.IndirectTargets {
@@ -157,8 +121,6 @@ func (a *analyzer) findVariableValues(body *syntax.Procedure, env environment) {
 			forgetValues(fragment.Target)
 			continue
 		}
-		isCounter := body.HasLoop && syntax.RefersTo(fragment.Node, fragment.Target)
-		variable.isConstant = variable.isConstant && !isCounter && a.isConstant(fragment.Node, env)
 		typeName := variable.parseType()
 		if value := targets[0].GetResTarget().GetVal(); variable.literals != nil && isLiteral(value) && typeName != nil {
 			variable.literals = append(variable.literals, newCast(value, typeName))

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/pgland/pgland/internal/footprint/filter"
+	"github.com/pgland/pgland/internal/overwrite"
 )
 
 // operation is a bit set with the values of pg_trigger.tgtype.
@@ -30,19 +29,12 @@ type write struct {
 	sums            []Sum
 	// callees lists the sites of the constraints and triggers that the write invokes.
 	callees []*site
-	// blindColumns lists the columns whose new value is not proven to follow from
-	// a read of the old one, or from current data. constantColumns lists those of
-	// them that get a constant. For a delete, blindColumns lists the unread columns.
-	blindColumns, constantColumns []string
-	// assignedValues has the values of the columns that a SET clause replaces, unless they are current.
-	assignedValues map[string]*column
-	// assignedExpressions has the expressions of the SET clause, and isInBody is true if that is in a function or a DO block.
-	assignedExpressions map[string]*pg.Node
-	isInBody            bool
-	// storedReads has, by column, the earlier reads of all rows of an update or a delete.
-	storedReads map[string][]*storedRead
-	// computedColumns lists the other assigned columns, except those to which a literal is added.
-	computedColumns []string
+	// exemptColumns lists those of assignedColumns that pass the overwrite rule's test of syntax.
+	exemptColumns []string
+	// isNested is false if the write is in the text of a top-level statement.
+	isNested bool
+	// isMove is true for the delete by which an update moves a row to another partition.
+	isMove bool
 	// replacedColumns lists the columns whose previous value is discarded. That
 	// excludes relative updates and timestamps.
 	replacedColumns []string
@@ -152,9 +144,12 @@ func (a *analyzer) widenRecoverableWrites() {
 
 // addWrittenRowReads makes write-write conflicts visible: discarding a value
 // that a customer changed is a conflict although the value is never read.
-func (a *analyzer) addWrittenRowReads() {
+func (a *analyzer) addWrittenRowReads(rule *overwrite.Rule) {
 	for _, current := range a.writes {
-		columns, target := current.replacedColumns, current.target
+		target := current.target
+		columns := slices.DeleteFunc(current.replacedColumns, func(name string) bool {
+			return !rule.IsProtected(a.catalog.GetRoot(target.table.OID), target.table.Attributes[name].Column)
+		})
 		if current.operation == operationDelete {
 			columns = target.table.ListColumnNames()
 		}

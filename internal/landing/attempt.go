@@ -165,7 +165,7 @@ func (a *attempt) verifyOutcome() error {
 			return err
 		}
 	}
-	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), outcome.BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)); err != nil {
+	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), outcome.CheckOverwrites()); err != nil {
 		return err
 	}
 	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {

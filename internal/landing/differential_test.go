@@ -141,6 +141,8 @@ func TestRewrittenStepsEqualPlainExecution(t *testing.T) {
 	}
 }
 
+const allowShopOverwrites = "-- pgland:overwrite users.*\n-- pgland:overwrite orders.*\n"
+
 // compareWithPlainExecution gives a second database the same customers' writes, and then source as plain SQL.
 func compareWithPlainExecution(t *testing.T, source string) {
 	t.Helper()
@@ -160,7 +162,7 @@ func compareWithPlainExecution(t *testing.T, source string) {
 		require.Less(t, trial, *trialCount+40, "no plan used a view")
 		f.write(resetShopSQL)
 		execute(resetShopSQL)
-		current := f.lander.NewLanding(f.prepareSlowSearch(source))
+		current := f.lander.NewLanding(f.prepareSlowSearch(allowShopOverwrites + source))
 		var err error
 		for attemptCount := 0; attemptCount == 0 || errors.As(err, new(*landing.ContentionError)); attemptCount++ {
 			require.Less(t, attemptCount, 200, "%v", err)
@@ -204,7 +206,7 @@ func (f *fixture) prepareSlowSearch(source string) landing.Request {
 
 func TestChangeOfATableJoinedByAnotherKeyIsRepaired(t *testing.T) {
 	f := newFixture(t, shopTablesSQL+resetShopSQL)
-	current := f.lander.NewLanding(f.prepareSlowSearch(`DELETE FROM users a USING users b WHERE a.email = b.email AND a.id > b.id
+	current := f.lander.NewLanding(f.prepareSlowSearch(allowShopOverwrites + `DELETE FROM users a USING users b WHERE a.email = b.email AND a.id > b.id
 		AND NOT EXISTS (SELECT FROM orders WHERE user_id = a.id AND amount = 2);`))
 	f.beforeFence = func() { f.write(`DELETE FROM orders WHERE user_id = 12`) }
 	_, err := current.Attempt(t.Context())
@@ -215,14 +217,14 @@ func TestChangeOfATableJoinedByAnotherKeyIsRepaired(t *testing.T) {
 // The new order's user_id is no value of users.id, which the rewritten SQL compares with it.
 func TestErrorOfARewrittenStatementIsNoRefusal(t *testing.T) {
 	f := newFixture(t, shopTablesSQL+resetShopSQL)
-	request := f.prepareSlowSearch(`DELETE FROM users u WHERE EXISTS (SELECT FROM orders WHERE user_id = u.id AND amount = 2);`)
+	request := f.prepareSlowSearch(allowShopOverwrites + `DELETE FROM users u WHERE EXISTS (SELECT FROM orders WHERE user_id = u.id AND amount = 2);`)
 	f.beforeFence = func() { f.write(`INSERT INTO orders SELECT max(id) + 1, 5000000000, 2 FROM orders`) }
 	require.NoError(t, f.landWithin(request, 6))
 }
 
 func TestGroupWithoutAnIndexIsRepaired(t *testing.T) {
 	f := newFixture(t, shopTablesSQL+`INSERT INTO users SELECT id, 'u' || least(id, 4999), 0 FROM generate_series(1, 5000) id; ANALYZE users;`)
-	current := f.lander.NewLanding(f.prepareSlowSearch(`DELETE FROM users WHERE id NOT IN (SELECT min(id) FROM users GROUP BY md5(email));`))
+	current := f.lander.NewLanding(f.prepareSlowSearch(allowShopOverwrites + `DELETE FROM users WHERE id NOT IN (SELECT min(id) FROM users GROUP BY md5(email));`))
 	f.beforeFence = func() { f.write(`INSERT INTO users VALUES (0, 'u7', 0)`) }
 	_, err := current.Attempt(t.Context())
 	require.NoError(t, err)

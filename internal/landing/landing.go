@@ -128,11 +128,15 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	blindWrites, err := l.listBlindWrites(ctx, tables)
+	overwrites, err := l.getOverwriteAnalysis(ctx, tables)
 	if err != nil {
 		return err
 	}
-	program, err := execution.NewProgram(l.request.File, tables, blindWrites)
+	program, err := execution.NewProgram(l.request.File, tables)
+	if err != nil {
+		return err
+	}
+	err = program.Overwrites.Prepare(ctx, l.lander.Pool, overwrites, l.request.AuthorEvidence.Baseline)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func TestOverwriteRuleFollowsMigrations(t *testing.T) {
 		"renamed key": {setPrice, raisePrice, `ALTER TABLE prices RENAME id TO price_id`, "the table's key has changed"},
 		"dropped key": {setPrice, raisePrice, `ALTER TABLE prices DROP CONSTRAINT prices_pkey`, "the table's key has changed"},
 		"other type": {
-			`SELECT run('` + setPrice + `')`, raisePrice, `ALTER TABLE prices ALTER amount TYPE numeric(10, 2)`, "the column's type or a setting has changed",
+			`SELECT run('` + setPrice + `')`, raisePrice, `ALTER TABLE prices ALTER amount TYPE numeric(10, 2)`, "the rehearsal has no comparable value",
 		},
 		"renamed column": {`CALL set_price(105)`, raisePrice, `ALTER TABLE prices RENAME amount TO cents;
 			CREATE OR REPLACE PROCEDURE set_price(new_amount int) LANGUAGE sql AS 'UPDATE prices SET cents = new_amount'`, "prices.cents"},
@@ -94,8 +94,7 @@ func TestOverwriteRulePassesRowWithAnotherWrittenColumn(t *testing.T) {
 	request := f.prepare("-- pgland:drift max 100\nUPDATE offers SET discount = 10 WHERE tier = 'gold'")
 	request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
 	f.write(`UPDATE offers SET tier = 'gold' WHERE id = 2`)
-	require.Contains(t, f.requireRefused(request, model.ReasonOverwrite).Message, "row id=2 has '0'")
-	t.Skip("expected failure: the age of a row does not show that its customer wrote only another column")
+	f.requireLanded(request)
 }
 
 // A row version can be older than the submission although the rehearsal did not see it.

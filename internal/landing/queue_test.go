@@ -133,7 +133,7 @@ func compareQueueWithPlainExecution(t *testing.T, source string) {
 	for trial := 0; trial < *trialCount/2 || !hasLandedQueue; trial++ {
 		require.Less(t, trial, *trialCount+10, "no plan with a queue landed")
 		writeBoth(resetWalletsSQL)
-		request := f.prepare("-- pgland:drift max 1000\n"+source, 0)
+		request := f.prepare("-- pgland:drift max 1000\n-- pgland:overwrite wallets.*\n-- pgland:overwrite quotas.*\n"+source, 0)
 		require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueObstacle)
 		remainingCount := 6
 		f.beforeFence = func() {

@@ -60,7 +60,7 @@ func TestOverwriteRule(t *testing.T) {
 		"other column":         {`UPDATE accounts SET status = 'closed' WHERE id = 4`, changeBalance, false},
 		"other row":            {`UPDATE accounts SET balance = 105 WHERE id = 5; UPDATE accounts SET balance = balance + 1 WHERE id = 4`, changeBalance, false},
 		"read of another row":  {`UPDATE accounts SET balance = balance + 1 WHERE id = 5; UPDATE accounts SET balance = 105 WHERE id = 4`, changeBalance, true},
-		"read in the WHERE":    {`UPDATE accounts SET balance = 105 WHERE id = 4 AND balance > 0`, changeBalance, false},
+		"read in the WHERE":    {`UPDATE accounts SET balance = 105 WHERE id = 4 AND balance > 0`, changeBalance, true},
 		"allowed":              {"-- pgland:overwrite accounts.balance\nUPDATE accounts SET balance = 105 WHERE id = 4", changeBalance, false},
 		"keyless":              {`UPDATE notes SET note = 'mine' WHERE account_id = 1`, `UPDATE notes SET note = NULL WHERE account_id = 1`, true},
 		"keyless, another row": {`UPDATE notes SET note = 'mine' WHERE account_id = 1`, `UPDATE notes SET note = NULL WHERE account_id = 2`, false},

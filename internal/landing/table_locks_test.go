@@ -63,7 +63,7 @@ func TestAccessExclusiveLockWaitsForOpenReaders(t *testing.T) {
 	for name, slowIndexes := range map[string][]int{"direct": nil, "view": {0}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "")
-			request := f.prepare(`LOCK notes, accounts;`+deletion, slowIndexes...)
+			request := f.prepare("-- pgland:overwrite accounts.balance\nLOCK notes, accounts;"+deletion, slowIndexes...)
 			reader := f.Connect(t)
 			pgtest.Execute(t, reader, `BEGIN; TABLE notes`)
 			f.requireLanded(f.prepare(`LOCK notes IN EXCLUSIVE MODE; INSERT INTO notes VALUES (85)`))

@@ -211,7 +211,9 @@ func (a *attempt) processEarlyRows(ctx context.Context, phase plan.Phase) error 
 		}
 	}
 	// The verdict comes inside the fence, which then compares only its own rows.
-	_ = a.transaction.GetOutcome().BeforeImages.CheckOverwrites(a.request.AuthorEvidence.BeforeImages)
+	if err := a.transaction.GetOutcome().Overwrites.CompareRows(); err != nil {
+		return err
+	}
 	if phase == plan.PhaseWarm && len(a.listPendingEffects())+a.transaction.CountUnstoredWrites() < maxSmallPartKeys {
 		return nil // The verdict's round trip stores them sooner.
 	}

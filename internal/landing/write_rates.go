@@ -73,6 +73,15 @@ func (w *writeRates) sumRates(leafOIDs ...uint32) (total tableWrites) {
 	return total
 }
 
+// GetUpdateRate returns the updates and deletes per second in a leaf table of the primary.
+func (c *TransactionClock) GetUpdateRate(leafOID uint32) float64 {
+	c.tables.mutex.Lock()
+	defer c.tables.mutex.Unlock()
+	last := c.tables.rates[leafOID]
+	earlier := c.tables.earlierRates[leafOID]
+	return max(last.all-last.inserts, earlier.all-earlier.inserts)
+}
+
 // addInsertConflicts raises the conflict rates of the steps that read whole tables, with
 // which every insert conflicts.
 func (p *planner) addInsertConflicts(rates *writeRates) {

@@ -170,9 +170,14 @@ func parseQualifiedName(text string) []string {
 
 func (p *fileParser) addOverwrite(found directive) error {
 	names := parseQualifiedName(found.argument)
+	qualifier, hasStar := strings.CutSuffix(found.argument, "*")
+	tableName, hasDot := strings.CutSuffix(strings.TrimSpace(qualifier), ".")
+	if hasStar && hasDot {
+		names = append(parseQualifiedName(tableName), "")
+	}
 	count := len(names)
 	if count != 3 && count != 4 {
-		return newError(found.line, "pgland:overwrite needs one TABLE.COLUMN or SCHEMA.TABLE.COLUMN, found %.80q", found.argument)
+		return newError(found.line, "pgland:overwrite needs one TABLE.COLUMN or SCHEMA.TABLE.COLUMN, with * for all columns, found %.80q", found.argument)
 	}
 	p.file.Overwrites = append(p.file.Overwrites, Overwrite{Schema: names[count-3], Table: names[count-2], Column: names[count-1], Line: found.line})
 	return nil

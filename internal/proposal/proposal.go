@@ -161,7 +161,7 @@ type Batch struct {
 	Line   int
 }
 
-// Overwrite allows the change to overwrite concurrent writes to one column.
+// Overwrite allows the change to overwrite concurrent writes to one column, or to all if Column is empty.
 // The names are unquoted, and folded as PostgreSQL folds identifiers.
 type Overwrite struct {
 	// Schema is empty if the directive does not qualify the table.

@@ -3,25 +3,20 @@ package rehearsal
 import (
 	"encoding/json"
 
-	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/overwrite"
 )
 
 // EvidenceFormat is the version of the stored form of [Evidence]. A release that
 // changes a field, or the analysis that fills it, increases it.
-const EvidenceFormat = 3
+const EvidenceFormat = 4
 
-// DecodeEvidence decodes stored evidence. Of another format it returns only the
-// before-images, which record what the author saw and have one encoding in all
-// formats. Another rehearsal must supply the rest.
+// DecodeEvidence decodes stored evidence. For another format it returns only a baseline under
+// which every value counts as changed since the rehearsal. Another rehearsal must supply the rest.
 func DecodeEvidence(format int, encoded []byte) (evidence Evidence, err error) {
-	if format == EvidenceFormat {
-		err = json.Unmarshal(encoded, &evidence)
-		return evidence, err
+	if format != EvidenceFormat {
+		return Evidence{Baseline: overwrite.NewUnknownBaseline(), Footprint: &footprint.Footprint{}}, nil
 	}
-	var stable struct {
-		BeforeImages execution.BeforeImages `json:"before_images"`
-	}
-	err = json.Unmarshal(encoded, &stable)
-	return Evidence{BeforeImages: stable.BeforeImages, Footprint: &footprint.Footprint{}}, err
+	err = json.Unmarshal(encoded, &evidence)
+	return evidence, err
 }

@@ -195,7 +195,7 @@ func (r *fuzzRun) analyzeSource(source string) (isParsed bool) {
 		hooks.ValidateEffect = func(model.Effect) error { return nil }
 		return discardResult(rehearsal.RunWithCatalog(ctx, session, r.tables, file, hooks))
 	})
-	if program, err := execution.NewProgram(file, r.tables, nil); err == nil {
+	if program, err := execution.NewProgram(file, r.tables); err == nil {
 		for _, step := range program.ListSteps() {
 			r.analyzeStep(ctx, session, program, step, source)
 		}

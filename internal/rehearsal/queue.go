@@ -12,10 +12,11 @@ import (
 // Replay is at the end of that execution, and lasts until r is rewound again.
 func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *updatequeue.Queue) (*Rehearsal, *Replay, error) {
 	original := rehearsed.Program
-	program, err := execution.NewProgram(queue.ExtendFile(original.File), original.Catalog, original.BlindWrites)
+	program, err := execution.NewProgram(queue.ExtendFile(original.File), original.Catalog)
 	if err != nil {
 		return nil, nil, err
 	}
+	program.Overwrites = original.Overwrites
 	program.SetQueue(queue)
 	program.ChangesMeaning = original.ChangesMeaning
 	program.SetvalMode = original.SetvalMode

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/footprint"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/updatequeue"
@@ -39,8 +39,8 @@ type Evidence struct {
 	SchemaVersion int64                   `json:"schema_version"`
 	Dependencies  *execution.Dependencies `json:"dependencies"`
 	Footprint     *footprint.Footprint    `json:"footprint"`
-	BlindWrites   []execution.BlindWrite  `json:"blind_writes"`
-	BeforeImages  execution.BeforeImages  `json:"before_images"`
+	Overwrites    overwrite.Analysis      `json:"overwrites"`
+	Baseline      overwrite.Baseline      `json:"baseline"`
 	SetvalMode    footprint.SetvalMode    `json:"setval_mode,omitempty"`
 	// Durations has the time of each step, in the order of Program.ListSteps.
 	Durations      []time.Duration         `json:"durations"`
@@ -127,7 +127,7 @@ type Hooks struct {
 // RunWithCatalog is Run for a caller that has the session's current catalog.
 func RunWithCatalog(ctx context.Context, session *execution.Session, tables *catalog.Catalog, file *proposal.File, hooks Hooks) (*Rehearsal, error) {
 	connection := session.GetConnection()
-	program, err := execution.NewProgram(file, tables, nil)
+	program, err := execution.NewProgram(file, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +148,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := prepareSteps(ctx, transaction, analysis, hooks); err != nil {
 		return nil, err
 	}
-	program.BlindWrites = analysis.BlindWrites
+	if err := program.Overwrites.Prepare(ctx, connection, analysis.Overwrites, nil); err != nil {
+		return nil, err
+	}
 	program.Dependencies.IsOpaque = analysis.IsOpaque()
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
 	err = transaction.StartTrace(ctx, analysis)
@@ -168,15 +170,10 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := program.VerifyImageNames(outcome.Result); err != nil {
 		return nil, err
 	}
-	program.BlindWrites, err = exemptDerivedColumns(ctx, connection, tables, program.BlindWrites, slices.Sorted(maps.Keys(outcome.Writes)))
+	baseline, err := outcome.Overwrites.BuildBaseline()
 	if err != nil {
 		return nil, err
 	}
-	tracedWrites, err := analysis.ListTracedLiteralWrites(ctx, connection, program.File)
-	if err != nil {
-		return nil, fmt.Errorf("analyze the traced code: %w", err)
-	}
-	program.BlindWrites = slices.Concat(program.BlindWrites, tracedWrites)
 	executed, err := transaction.FinishFootprint(ctx, analysis)
 	if err != nil {
 		return nil, err
@@ -186,7 +183,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	rehearsal := &Rehearsal{Program: program, outcome: outcome, Result: outcome.Result, Effects: outcome.Effects, Evidence: Evidence{
 		SchemaVersion: tables.SchemaVersion, Footprint: executed,
-		BlindWrites: program.BlindWrites, BeforeImages: outcome.BeforeImages, Durations: outcome.ListDurations(program),
+		Overwrites: analysis.Overwrites, Baseline: baseline, Durations: outcome.ListDurations(program),
 		RowLocks: outcome.RowLocks, UpdatedKeys: outcome.UpdatedKeys, WidestWrite: outcome.WidestWrite, AccessedTables: outcome.AccessedTables,
 		CapturedBytes: outcome.CapturedBytes,
 	}}

@@ -164,7 +164,7 @@ func TestRefusals(t *testing.T) {
 		{"SELECT run('SET ROLE pgland')", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT run('DELETE FROM pgland.verdicts')", model.ReasonSQLError, "permission denied", 1},
 		{"SELECT run('SELECT pgland.begin_execution(''mine'', 1)')", model.ReasonSQLError, "duplicate key", 1},
-		{"SELECT run('SELECT pgland.list_captured_rows(''guess'', 0, 9, NULL, NULL, NULL, NULL, NULL, NULL)')", model.ReasonSQLError, "only pgland", 1},
+		{"SELECT run('SELECT pgland.list_captured_rows(''guess'', 0, 9, NULL, NULL, NULL, NULL)')", model.ReasonSQLError, "only pgland", 1},
 		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_new.secrets", model.ReasonSQLError, "permission denied", 3},
 		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_old.tenants", model.ReasonSQLError, "cannot read every row", 3},
 		{"SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT * FROM pgland_new.tenants", model.ReasonSQLError, "row security hides", 3},

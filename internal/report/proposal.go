@@ -44,6 +44,7 @@ func WriteProposal(output io.Writer, proposal *model.Proposal) {
 	writeLandedParts(output, proposal)
 	writeUndoWarning(output, proposal)
 	if proposal.Rehearsal != nil && !proposal.State.IsFinal() {
+		writeOverwriteRisks(output, proposal.Rehearsal.OverwriteRisks)
 		writePlan(output, proposal.Rehearsal.Plan)
 	}
 	writeAttempts(output, proposal.Attempts)
@@ -84,6 +85,24 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 	if proposal.Redacted {
 		fmt.Fprintf(output, "  SQL, rows, payloads and error details are hidden: your role is not a member of %s.\n", Escape(proposal.Role))
 	}
+}
+
+func writeOverwriteRisks(output io.Writer, risks []model.OverwriteRisk) {
+	if len(risks) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\nRefused if it would lose someone else's write to one of these, unless the file has that line")
+	var rows [][]string
+	for _, risk := range risks {
+		traffic := ""
+		if risk.HasChanged {
+			traffic = "written during the rehearsal"
+		} else if risk.TableWriteRate > 0 {
+			traffic = fmt.Sprintf("%.1f writes a second in the table", risk.TableWriteRate)
+		}
+		rows = append(rows, []string{risk.Directive, traffic})
+	}
+	WriteTable(output, "  ", rows)
 }
 
 func writePlan(output io.Writer, plan *model.Plan) {

@@ -11,7 +11,6 @@ import (
 	"github.com/pgland/pgland/internal/failpoint"
 	"github.com/pgland/pgland/internal/landing"
 	"github.com/pgland/pgland/internal/load"
-	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/sqlstate"
 	"github.com/pgland/pgland/internal/store"
 	"github.com/pgland/pgland/model"
@@ -78,9 +77,6 @@ func (j *landingJob) run(ctx context.Context) error {
 	request.AuthorRows, err = j.Store.LoadRehearsedRows(ctx, j.ProposalID, &request.AuthorResult)
 	if err != nil {
 		return err
-	}
-	if j.first.hasOtherFormat {
-		request.AuthorEvidence = &rehearsal.Evidence{BeforeImages: j.first.evidence.BeforeImages, BlindWrites: j.newest.evidence.BlindWrites}
 	}
 	err = j.applySeriesLimits(ctx, &request)
 	if err != nil {

@@ -245,6 +245,9 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 		update.Rehearsal.TableOIDs[root.QualifiedName] = root.OID
 	}
 	update.Rehearsal.Report.AppliedProposalIDs = appliedIDs
+	if job.RehearsalCount == 0 && job.SeriesID == "" && update.Refusal == nil {
+		update.Rehearsal.Report.OverwriteRisks = s.listOverwriteRisks(ctx, job.Role, rehearsed, session.HasLoginTrigger())
+	}
 	return update, err
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pgland/pgland/internal/execution"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/rehearsal"
 	"github.com/pgland/pgland/internal/seal"
 	"github.com/pgland/pgland/internal/store"
@@ -53,7 +53,7 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, job 
 	}
 	decision := sealDecision{result: result, attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
-		decision.rehearsesAgain = job.RehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.BlindWrites) &&
+		decision.rehearsesAgain = job.RehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.Baseline) &&
 			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)
 		decision.attempt.Outcome, decision.attempt.Conflicts = "conflict", redactUnreadableKeys(result.Conflicts, &newest.evidence)
 		decision.attempt.Detail = "landing under the checks and the drift limit"
@@ -83,13 +83,11 @@ func waitForSeal(ctx context.Context, watch *seal.Watch) seal.Result {
 }
 
 // isLikelyOverwrite reports whether a conflict is on a column that the change
-// sets blindly. Another rehearsal would only delay the comparison under lock.
-func isLikelyOverwrite(conflicts []model.Conflict, writes []execution.BlindWrite) bool {
+// sets without an exemption. Another rehearsal would only delay the comparison under lock.
+func isLikelyOverwrite(conflicts []model.Conflict, baseline overwrite.Baseline) bool {
 	for _, conflict := range conflicts {
-		for _, write := range writes {
-			if write.Table == conflict.Table && slices.ContainsFunc(write.Columns, func(column string) bool { return slices.Contains(conflict.Columns, column) }) {
-				return true
-			}
+		if slices.ContainsFunc(conflict.Columns, func(column string) bool { return baseline.IsAtRisk(conflict.Table, column) }) {
+			return true
 		}
 	}
 	return false

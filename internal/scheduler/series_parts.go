@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/catalog"
 	"github.com/pgland/pgland/internal/execution"
 	"github.com/pgland/pgland/internal/landing"
+	"github.com/pgland/pgland/internal/overwrite"
 	"github.com/pgland/pgland/internal/plan"
 	"github.com/pgland/pgland/internal/proposal"
 	"github.com/pgland/pgland/internal/rehearsal"
@@ -83,8 +84,8 @@ func offerSeries(refusal *model.Refusal, predicted *model.Plan) {
 
 // seriesRehearsal is what the landings of parts need from the rehearsal that was approved.
 type seriesRehearsal struct {
-	result       model.Result
-	beforeImages execution.BeforeImages
+	result   model.Result
+	baseline overwrite.Baseline
 }
 
 func (t *term) loadSeriesRehearsal(ctx context.Context, id string) (*seriesRehearsal, error) {
@@ -98,7 +99,7 @@ func (t *term) loadSeriesRehearsal(ctx context.Context, id string) (*seriesRehea
 		return nil, err
 	}
 	evidence, err := rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
-	return &seriesRehearsal{result: stored.Report.Result, beforeImages: evidence.BeforeImages}, err
+	return &seriesRehearsal{result: stored.Report.Result, baseline: evidence.Baseline}, err
 }
 
 // applySeriesLimits measures a part's drift and overwrites from the rehearsal of its series, and requires an unchanged key.
@@ -115,7 +116,7 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	request.File.Drift = drift
 	request.VerifyDefinitions = getKeyRange(j.Job).Key.VerifySignature
 	request.AuthorEvidence = new(*request.AuthorEvidence)
-	request.AuthorEvidence.BeforeImages = rehearsed.beforeImages
+	request.AuthorEvidence.Baseline = rehearsed.baseline
 	return nil
 }
 

@@ -46,7 +46,7 @@ type watchEntry struct {
 
 // watchedRehearsal is a stored rehearsal and its watch. It is immutable.
 type watchedRehearsal struct {
-	// hasOtherFormat means that another release stored evidence, which has only its before-images.
+	// hasOtherFormat means that another release stored evidence, which this one cannot use.
 	hasOtherFormat bool
 	report         model.Rehearsal
 	evidence       rehearsal.Evidence

@@ -126,7 +126,7 @@ func (f *fixture) execute(t require.TestingT, source string, beforeChange func(*
 	ctx := f.t.Context()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(t, err, source)
-	program, err := execution.NewProgram(file, f.tables, nil)
+	program, err := execution.NewProgram(file, f.tables)
 	require.NoError(t, err, source)
 	defer f.session.Rollback(ctx)
 	transaction, err := f.session.Begin(ctx, program, execution.Options{

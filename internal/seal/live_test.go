@@ -31,7 +31,7 @@ func (f *fixture) sealLive(t require.TestingT, source string, maxProbeRows int, 
 	ctx, connection := f.t.Context(), f.session.GetConnection()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(t, err, source)
-	program, err := execution.NewProgram(file, f.tables, nil)
+	program, err := execution.NewProgram(file, f.tables)
 	require.NoError(t, err, source)
 	defer f.session.Rollback(ctx)
 	transaction, err := f.session.Begin(ctx, program, execution.Options{RecordsAccesses: true, RecordsRows: true, ValidateEffect: func(model.Effect) error { return nil }})

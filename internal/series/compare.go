@@ -165,7 +165,7 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 	if err != nil {
 		return err
 	}
-	program, err := execution.NewProgram(file, d.tables, nil)
+	program, err := execution.NewProgram(file, d.tables)
 	if err != nil {
 		return err
 	}

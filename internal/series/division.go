@@ -172,6 +172,9 @@ func (d *Division) FormatPart(keyRange KeyRange) (string, error) {
 		for index, name := range names {
 			names[index] = syntax.QuoteIdentifier(name)
 		}
+		if overwrite.Column == "" {
+			names = append(names, "*")
+		}
 		fmt.Fprintf(&source, "-- pgland:overwrite %s\n", strings.Join(names, "."))
 	}
 	source.WriteString("-- pgland:change\n")

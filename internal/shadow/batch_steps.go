@@ -128,22 +128,3 @@ func (b *stagingBatch) readEffects(step boundStep, rows pgx.Rows, result *batchR
 	}
 	return nil
 }
-
-// queueOverwriteRule compares the updates of the batch with those that the author saw.
-func (b *stagingBatch) queueOverwriteRule(s *script) {
-	b.Queue(s.listUpdates).Query(func(rows pgx.Rows) error {
-		recorder := execution.NewImageRecorder(b.job.program)
-		var write execution.RowWrite
-		var tableOID uint32
-		var position int
-		_, err := pgx.ForEachRow(rows, []any{&tableOID, &position, &write.Before, &write.After, &write.IsOriginal, nil}, func() error {
-			write.Table = b.job.program.Catalog.GetTable(tableOID)
-			write.StatementIndex = b.job.statementIndexes[position-1]
-			return recorder.Record(write, true)
-		})
-		if err != nil {
-			return err
-		}
-		return recorder.Images.CheckOverwrites(b.job.request.AuthorEvidence.BeforeImages)
-	})
-}

@@ -93,11 +93,21 @@ var compositions = map[string][2]string{
 		CREATE TRIGGER recorded AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION record_note();`, `INSERT INTO notes SELECT id, parent_id FROM children`},
 }
 
+// composedOverwrites has scenario.overwrites for each of compositions that needs any.
+var composedOverwrites = map[string][]string{
+	"block with progress messages": {"children.value"},
+	"block with a row count":       {"children.value"},
+	"block with notices":           {"children.value"},
+	"counter trigger":              {"parents.total"},
+	"insert into the table read":   {"parents.total"},
+}
+
 func TestComposedChangesGiveTheResultOfPlainSQL(t *testing.T) {
 	t.Parallel()
 	for name, composition := range compositions {
 		t.Run(name, func(t *testing.T) {
 			s := scenario{schema: familySQL + totalsSQL + composition[0], change: composition[1], staged: moveChildrenSQL, mirrored: lastWritesSQL}
+			s.overwrites = composedOverwrites[name]
 			startScenario(t, s).requireResultOfPlainSQL(s, false)
 		})
 	}

@@ -35,30 +35,9 @@ func (p *planner) addConstraints(ctx context.Context) error {
 		for index := 0; err == nil && index < len(t.facts.Indexes); index++ {
 			err = p.addIndexGuards(t, t.facts.Indexes[index])
 		}
-		if err == nil && t.writes.Deletes && len(t.fragments) > 0 && p.hasBlindWrites(t) {
-			err = t.addReplacementLookups()
-		}
 		if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// addReplacementLookups lets the overwrite rule compare each inserted row with the live row that it replaces.
-func (t *table) addReplacementLookups() error {
-	if len(t.ownWrites) > 1 && t.ownWrites[0].position != t.ownWrites[len(t.ownWrites)-1].position {
-		return obstacle.New("Use one DELETE, or MERGE.", "several statements change rows of %s that it can then insert again, which the overwrite rule must see", t.QualifiedName)
-	}
-	if len(t.UniqueKeys) > 1 || len(t.InexactUniqueKeys) > 0 {
-		return obstacle.New("Use MERGE, or allow the columns with `-- pgland:overwrite`.",
-			"it can delete a row of %s and insert one with the same value of another unique key, which the overwrite rule must see", t.QualifiedName)
-	}
-	t.replacesRows = true
-	for _, added := range t.fragments {
-		added.owner.addLookups(externalRows{table: t, isLive: true, columns: t.ListColumnNames()}, lookup{loggedColumns: t.Key, formatKeys: func(w workspace, changes string) string {
-			return t.expand(`SELECT s.* FROM %s k, LATERAL (SELECT %s FROM %s s WHERE {s=k} OFFSET 0) s`, changes, originColumn, added.getOriginsName(w))
-		}})
 	}
 	return nil
 }

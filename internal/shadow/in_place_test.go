@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/pgtest"
 	"github.com/pgland/pgland/internal/sqlstate"
@@ -68,12 +67,10 @@ func TestRowInsertedInPlaceLocksItsParent(t *testing.T) {
 
 func TestOverwriteRulePassesUnchangedRowThatBeginsToMatch(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE cutoff (last_id int PRIMARY KEY); INSERT INTO cutoff VALUES (4000);`)
-	request := f.submit(`UPDATE accounts SET points = 5 WHERE id <= (SELECT last_id FROM cutoff)`)
+	request := f.submit(`UPDATE accounts SET status = 'expired' WHERE id <= (SELECT last_id FROM cutoff)`)
 	request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
 	f.write(`UPDATE cutoff SET last_id = last_id + 1`)
-	refusal, _ := f.requireRefused(f.newLanding(request), model.ReasonOverwrite)
-	require.Contains(t, refusal.Message, "row id=4001 has '0'")
-	t.Skip("expected failure: staging does not examine the age of a row that the rehearsal did not write")
+	f.requireLanded(f.newLanding(request))
 }
 
 func TestReplacedRowFollowsTheOverwriteRule(t *testing.T) {
@@ -83,6 +80,6 @@ func TestReplacedRowFollowsTheOverwriteRule(t *testing.T) {
 	_, err := f.finish(current)
 	var refusal *model.Refusal
 	if assert.ErrorAs(t, err, &refusal) {
-		assert.Equal(t, model.ReasonOverwrite, refusal.Reason)
+		assert.Contains(t, refusal.Message, "public.totals whose column note has changed since the rehearsal")
 	}
 }

@@ -49,17 +49,22 @@ func (j *job) planOnce(ctx context.Context, session *execution.Session) error {
 	if err != nil {
 		return err
 	}
-	blindWrites := evidence.BlindWrites
+	overwrites := evidence.Overwrites
 	if !isCurrent {
-		blindWrites, err = evidence.ReanalyzeBlindWrites(ctx, connection, j.request.File, tables)
+		overwrites, err = evidence.ReanalyzeOverwrites(ctx, connection, j.request.File, tables)
 	}
 	if err != nil {
 		return err
 	}
-	program, err := execution.NewProgram(j.request.File, tables, blindWrites)
+	program, err := execution.NewProgram(j.request.File, tables)
 	if err != nil {
 		return err
 	}
+	err = program.Overwrites.Prepare(ctx, connection, overwrites, j.request.AuthorEvidence.Baseline)
+	if err != nil {
+		return err
+	}
+	program.OldestRunningXID = j.request.OldestRunningXID
 	expected := expectation{Evidence: evidence, writes: j.request.AuthorResult.Tables, isOutdated: !isCurrent, storesRows: j.request.AuthorResult.HasAllRows}
 	if !j.needsAllLeaves {
 		expected.accessedOIDs = evidence.AccessedTables

@@ -192,7 +192,7 @@ func TestUnrelatedAlterTypeLocksNoTableOfAJob(t *testing.T) {
 // The rehearsal's analysis knows nothing of the trigger.
 func TestTriggerThatIsAddedDuringStagingIsHeldToTheOverwriteRule(t *testing.T) {
 	t.Parallel()
-	for assignment, isRefused := range map[string]bool{`NEW.status := ''open''`: true, `NEW.balance := NEW.balance + 1`: false} {
+	for column, assignment := range map[string]string{"status": `NEW.status := ''open''`, "balance": `NEW.balance := NEW.balance + 1`} {
 		t.Run(assignment, func(t *testing.T) {
 			f := newFixture(t, "")
 			request := f.submit(`CREATE TEMP TABLE due AS SELECT id FROM accounts; UPDATE accounts SET points = points + 1 WHERE id IN (SELECT id FROM due)`)
@@ -200,13 +200,8 @@ func TestTriggerThatIsAddedDuringStagingIsHeldToTheOverwriteRule(t *testing.T) {
 			current := f.stage(request)
 			f.write(`CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + assignment + `; RETURN NEW; END';
 				CREATE TRIGGER adjust BEFORE UPDATE OF points ON accounts FOR EACH ROW EXECUTE FUNCTION adjust()`)
-			if isRefused {
-				refusal, _ := f.requireRefused(current, model.ReasonOverwrite)
-				assert.Contains(t, refusal.Message, "status")
-				return
-			}
-			f.requireLanded(current)
-			assert.Equal(t, "(blocked,6,1)", f.queryText(`SELECT (status, balance, points) FROM accounts WHERE id = 77`))
+			refusal, _ := f.requireRefused(current, model.ReasonOverwrite)
+			assert.Contains(t, refusal.Message, "accounts."+column)
 		})
 	}
 }

@@ -27,7 +27,7 @@ func TestProjectedStatementEqualsTheStatement(t *testing.T) {
 		`UPDATE items SET tags = coalesce(tags, '{1}') || id, share = id % 7 WHERE id % 5 = 0 AND 100 / ("a%s" + 1) >= 0`,
 		`DELETE FROM items WHERE "a%s" <> 2`,
 	} {
-		current := f.stage(f.submit("-- pgland:drift 100%\n" + change))
+		current := f.stage(f.submit("-- pgland:drift 100%\n-- pgland:overwrite items.*\n" + change))
 		writeBoth := func(sql string) { f.write(sql); serial.write(sql) }
 		writeBoth(`UPDATE items SET "a%s" = id % 4 WHERE id % 11 = 0; DELETE FROM items WHERE id = (SELECT min(id) FROM items)`)
 		f.beforeSwap = func() { writeBoth(`UPDATE items SET "a%s" = 1, price = 3 WHERE id IN (2045, 2046)`) }

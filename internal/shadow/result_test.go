@@ -22,14 +22,14 @@ var changes = map[string]string{
 	"update":         `UPDATE accounts SET balance = balance * 2 + id, points = points + 1 WHERE balance % 3 <> 0 OR id < 100`,
 	"join":           `UPDATE accounts a SET points = points + c.risk FROM customers c WHERE c.id = a.customer_id AND c.risk > 0`,
 	"audit trigger":  `UPDATE accounts SET status = status || '!' WHERE balance >= 100`,
-	"delete":         `DELETE FROM ledger WHERE amount % 2 = 0 AND account_id % 3 = 0`,
+	"delete":         "-- pgland:overwrite ledger.*\nDELETE FROM ledger WHERE amount % 2 = 0 AND account_id % 3 = 0",
 	"one partition":  `UPDATE ledger SET amount = amount + id WHERE day = 2 AND id <= 5000`,
 	"insert select":  `INSERT INTO ledger (account_id, amount, kind, day) SELECT id, balance, 'interest', 1 + id % 2 FROM accounts WHERE balance > 0`,
 	"update, insert": `WITH credited AS (UPDATE accounts SET balance = balance + 5 RETURNING id, balance) INSERT INTO ledger (account_id, amount) SELECT id, balance FROM credited`,
-	"merge": `MERGE INTO ledger l USING customers c ON c.id = l.id WHEN MATCHED AND c.risk = 0 THEN DELETE
+	"merge": "-- pgland:overwrite ledger.*\n" + `MERGE INTO ledger l USING customers c ON c.id = l.id WHEN MATCHED AND c.risk = 0 THEN DELETE
 		WHEN MATCHED THEN UPDATE SET amount = amount + risk WHEN NOT MATCHED BY SOURCE THEN UPDATE SET amount = -amount`,
 	"values": `UPDATE accounts SET points = points + 1; INSERT INTO markers VALUES ('first'), ('second'); INSERT INTO markers SELECT 'risk ' || (SELECT id FROM customers WHERE id = 1)`,
-	"several statements and tables": `INSERT INTO markers VALUES ('first'); UPDATE accounts SET balance = balance + 1; UPDATE ledger SET amount = amount * 3;
+	"several statements and tables": "-- pgland:overwrite accounts.points\n" + `INSERT INTO markers VALUES ('first'); UPDATE accounts SET balance = balance + 1; UPDATE ledger SET amount = amount * 3;
 		UPDATE accounts SET points = balance * 2 WHERE id % 2 = 0`,
 }
 

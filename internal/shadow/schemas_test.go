@@ -18,6 +18,8 @@ type scenario struct {
 	change   string
 	staged   string
 	mirrored string
+	// overwrites has the argument of each overwrite directive.
+	overwrites []string
 	// needsVersion18 skips the scenario on an earlier PostgreSQL.
 	needsVersion18 bool
 }
@@ -77,6 +79,7 @@ var scenarios = map[string]scenario{
 		staged: `UPDATE items SET code = 'a' WHERE id = 20`, mirrored: `UPDATE items SET code = 'b' WHERE id = 21`,
 	},
 	"constraints of version 18": {
+		overwrites: []string{"items.code"},
 		schema: itemsSQL + `ALTER TABLE items ADD code text, ADD NOT NULL code NOT VALID, ADD CHECK (value < 0) NOT ENFORCED,
 			ADD FOREIGN KEY (value) REFERENCES items NOT ENFORCED, ADD doubled int GENERATED ALWAYS AS (value * 2) VIRTUAL CHECK (doubled >= 0);`,
 		change:   "UPDATE items SET code = note, value = doubled WHERE id > 9;\n-- pgland:check old\nSELECT id FROM pgland_old.items WHERE doubled IS NULL",
@@ -110,11 +113,13 @@ var scenarios = map[string]scenario{
 		staged: `UPDATE children SET parent_id = 2999 WHERE id = 5`, mirrored: `DELETE FROM children WHERE id = 9; UPDATE parents SET is_old = NULL WHERE id = 3`,
 	},
 	"deletion of duplicates": {
-		schema: itemsSQL + `UPDATE items SET value = id % 1000; CREATE INDEX ON items (value);`,
-		change: `DELETE FROM items a USING items b WHERE a.value = b.value AND a.id > b.id`,
-		staged: `DELETE FROM items WHERE id = 5`, mirrored: `INSERT INTO items VALUES (-1, 6)`,
+		overwrites: []string{"items.*"},
+		schema:     itemsSQL + `UPDATE items SET value = id % 1000; CREATE INDEX ON items (value);`,
+		change:     `DELETE FROM items a USING items b WHERE a.value = b.value AND a.id > b.id`,
+		staged:     `DELETE FROM items WHERE id = 5`, mirrored: `INSERT INTO items VALUES (-1, 6)`,
 	},
 	"cascades": {
+		overwrites: []string{"parents.*", "children.*", "toys.child_id"},
 		schema: familySQL + `CREATE TABLE toys (id int PRIMARY KEY, child_id int REFERENCES children ON DELETE SET NULL); CREATE INDEX ON toys (child_id);
 			INSERT INTO toys SELECT id, id FROM children;`,
 		change: `DELETE FROM parents WHERE is_old`,
@@ -123,14 +128,16 @@ var scenarios = map[string]scenario{
 			UPDATE parents SET is_old = NOT is_old WHERE id IN (30, 35)`,
 	},
 	"children are deleted before their parents": {
-		schema: strings.Replace(familySQL, "ON DELETE CASCADE", "", 1),
-		change: `DELETE FROM children WHERE parent_id IN (SELECT id FROM parents WHERE is_old); DELETE FROM parents WHERE is_old`,
-		staged: `UPDATE parents SET is_old = NOT is_old WHERE id < 9`, mirrored: `INSERT INTO children VALUES (-2, 10), (-3, 11)`,
+		overwrites: []string{"parents.*", "children.*"},
+		schema:     strings.Replace(familySQL, "ON DELETE CASCADE", "", 1),
+		change:     `DELETE FROM children WHERE parent_id IN (SELECT id FROM parents WHERE is_old); DELETE FROM parents WHERE is_old`,
+		staged:     `UPDATE parents SET is_old = NOT is_old WHERE id < 9`, mirrored: `INSERT INTO children VALUES (-2, 10), (-3, 11)`,
 	},
 	"move to an archive": {
-		schema: itemsSQL + `CREATE TABLE archive (LIKE items, PRIMARY KEY (id));`,
-		change: `WITH moved AS (DELETE FROM items WHERE value % 3 = 0 RETURNING *) INSERT INTO archive SELECT * FROM moved ORDER BY id`,
-		staged: `UPDATE items SET value = value + 1 WHERE id < 9`, mirrored: `UPDATE items SET value = value + 1 WHERE id IN (11, 12)`,
+		overwrites: []string{"items.*"},
+		schema:     itemsSQL + `CREATE TABLE archive (LIKE items, PRIMARY KEY (id));`,
+		change:     `WITH moved AS (DELETE FROM items WHERE value % 3 = 0 RETURNING *) INSERT INTO archive SELECT * FROM moved ORDER BY id`,
+		staged:     `UPDATE items SET value = value + 1 WHERE id < 9`, mirrored: `UPDATE items SET value = value + 1 WHERE id IN (11, 12)`,
 	},
 	"audit trigger": {
 		schema: itemsSQL + `CREATE SCHEMA audit; CREATE DOMAIN audit.actor AS text DEFAULT 'nobody';
@@ -154,6 +161,7 @@ var scenarios = map[string]scenario{
 		change: `UPDATE items SET value = value + 1 WHERE id % 2 = 0`, mirrored: `UPDATE items SET value = 0 WHERE id = 3`,
 	},
 	"text search trigger": {
+		overwrites: []string{"items.words"},
 		schema: itemsSQL + `ALTER TABLE items ADD words tsvector;
 			CREATE TRIGGER indexed BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', note);`,
 		change: `UPDATE items SET note = note || ' paid'`, mirrored: `UPDATE items SET note = 'refunded' WHERE id = 2`,
@@ -182,6 +190,7 @@ var scenarios = map[string]scenario{
 		change: `INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT -id FROM items`,
 	},
 	"many partitions": {
+		overwrites: []string{"items.*"},
 		schema: `CREATE TABLE items (id int PRIMARY KEY, value int) PARTITION BY RANGE (id); CREATE INDEX ON items (value);
 			CREATE TABLE others PARTITION OF items DEFAULT PARTITION BY HASH (id);
 			DO $$ BEGIN FOR i IN 0..19 LOOP
@@ -220,6 +229,9 @@ func (f *fixture) requireResultOfPlainSQL(s scenario, expectsMirror bool) {
 	t := f.t
 	serial := &fixture{Database: installtest.NewDatabase(t, s.schema), t: t, config: f.config}
 	source := "-- pgland:drift 100%\n" + s.change
+	for _, name := range s.overwrites {
+		source = "-- pgland:overwrite " + name + "\n" + source
+	}
 	current := f.stage(f.submit(source))
 	f.write(s.staged)
 	serial.write(s.staged)

@@ -98,16 +98,7 @@ func (p *plan) newScript(u *unit, jobID int64) *script {
 		s.removeAdded = append(s.removeAdded, added.formatCopyRemoval(w, u.formatRemoval(w, added.getOriginsName(w))))
 		s.storeAdded = append(s.storeAdded, added.listStores(w, added.getName(w))...)
 	}
-	s.listUpdates = u.formatRowWrites(w, p.hasBlindWrites)
-	if s.listUpdates != "" {
-		s.listUpdates += ` WHERE new_row IS NOT NULL`
-	}
-	for _, added := range u.fragments {
-		if added.table.replacesRows {
-			s.listUpdates = added.table.expand(`SELECT %d::oid, %d, pgland.format_record(ROW(%s))::text, NULL, true, NULL FROM %s k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t UNION ALL %s`,
-				added.table.OID, added.table.ownWrites[0].position, joinColumns("t", added.table.ListColumnNames()), added.getName(w), s.listUpdates)
-		}
-	}
+	s.listUpdates = p.formatComparedWrites(u)
 	s.listRows = u.formatRowWrites(w, func(*table) bool { return p.expected.storesRows })
 	p.buildLoads(s, w)
 	s.buildCounts(w)
@@ -155,13 +146,7 @@ func (p *plan) buildReads(s *script, w workspace) {
 func (u *unit) formatRowWrites(w workspace, isSelected func(*table) bool) string {
 	var queries []string
 	if u.isMirrored() && isSelected(u.table) {
-		// A row's version after a write is the one that the next write replaced.
-		queries = append(queries, u.table.expand(`(SELECT %d::oid, s.pgland_statement, pgland.format_record(ROW(%s))::text,
-			  CASE WHEN NOT s.pgland_is_deleted THEN coalesce(lead(pgland.format_record(ROW(%[2]s))::text) OVER versions, pgland.format_record(ROW(%s))::text) END,
-			  row_number() OVER versions = 1, {s.origin}
-			FROM {replaced} s LEFT JOIN {work} t ON {s=t}
-			WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement, s.cmin::text::bigint) ORDER BY s.pgland_statement, s.cmin::text::bigint)`,
-			u.table.OID, joinColumns("s", u.table.ListColumnNames()), joinColumns("t", u.table.ListColumnNames())))
+		queries = append(queries, u.table.formatOwnWrites(u.table.formatOrigin("s"), "true"))
 	}
 	for _, added := range u.fragments {
 		if !added.table.isLocal && isSelected(added.table) {
@@ -173,6 +158,17 @@ func (u *unit) formatRowWrites(w workspace, isSelected func(*table) bool) string
 		return ""
 	}
 	return `SELECT * FROM (` + strings.Join(queries, " UNION ALL ") + `) q (table_oid, statement_position, old_row, new_row, is_original, ` + originColumn + `)`
+}
+
+// formatOwnWrites is formatRowWrites for the replaced rows s of t that meet condition, with lastColumn in place of the origin.
+func (t *table) formatOwnWrites(lastColumn, condition string) string {
+	// A row's version after a write is the one that the next write replaced.
+	return t.expand(`(SELECT %d::oid, s.pgland_statement, pgland.format_record(ROW(%s))::text,
+		  CASE WHEN NOT s.pgland_is_deleted THEN coalesce(lead(pgland.format_record(ROW(%[2]s))::text) OVER versions, pgland.format_record(ROW(%s))::text) END,
+		  row_number() OVER versions = 1, %s
+		FROM {replaced} s LEFT JOIN {work} t ON {s=t} WHERE %s
+		WINDOW versions AS (PARTITION BY {s.key} ORDER BY s.pgland_statement, s.cmin::text::bigint) ORDER BY s.pgland_statement, s.cmin::text::bigint)`,
+		t.OID, joinColumns("s", t.ListColumnNames()), joinColumns("t", t.ListColumnNames()), lastColumn, condition)
 }
 
 func (p *plan) buildLoads(s *script, w workspace) {

@@ -225,8 +225,14 @@ func isConflict(err error) bool {
 }
 
 func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
-	b.Queue(`COMMIT`)
+	if !b.isRange {
+		b.Queue(`COMMIT`)
+	}
 	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
+	// A server that adopts the job repeats no committed range, so its checks and the overwrite rule must have passed.
+	if err == nil && b.isRange {
+		_, err = worker.GetConnection().Exec(ctx, `COMMIT`)
+	}
 	if err != nil {
 		worker.Rollback(ctx)
 		return err

@@ -31,8 +31,6 @@ type table struct {
 	fragments []*fragment
 	// isInPlace is true if the landing inserts the fragments into the live table.
 	isInPlace bool
-	// replacesRows is true if the overwrite rule applies to a row that is deleted and inserted again.
-	replacesRows bool
 	// oldColumns are those that steps read in rows as they were before a write.
 	oldColumns []string
 	// protectedColumns must keep their values, because a constraint relies on that.

@@ -178,7 +178,8 @@ func TestChildrenFollowAReferencedValueToAKeptParent(t *testing.T) {
 		schema: `CREATE TABLE products (id int PRIMARY KEY, sku text NOT NULL UNIQUE, is_retired boolean NOT NULL);
 			CREATE TABLE reviews (id int PRIMARY KEY, sku text REFERENCES products (sku) ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED); CREATE INDEX ON reviews (sku);
 			INSERT INTO products SELECT i, i, i % 2 = 1 FROM generate_series(1, 1000) i; INSERT INTO reviews SELECT i, 1 + i % 1000 FROM generate_series(1, 3000) i;`,
-		change: `DELETE FROM products WHERE is_retired`, staged: fmt.Sprintf(replaceSQL, 501), mirrored: fmt.Sprintf(replaceSQL, 503),
+		overwrites: []string{"products.sku"},
+		change:     `DELETE FROM products WHERE is_retired`, staged: fmt.Sprintf(replaceSQL, 501), mirrored: fmt.Sprintf(replaceSQL, 503),
 	}
 	f := startScenario(t, s)
 	f.requireMirror()

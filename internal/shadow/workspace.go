@@ -212,18 +212,9 @@ func (t *table) listWorkDefinitions(w workspace) []string {
 	return definitions
 }
 
-// hasBlindWrites reports whether the overwrite rule applies to a write to t's own rows.
-func (p *plan) hasBlindWrites(t *table) bool {
-	return slices.ContainsFunc(p.program.BlindWrites, func(blind execution.BlindWrite) bool {
-		return blind.CanReach(t.Table) && slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
-			return blind.StatementIndex != footprint.InTrigger || p.statementIndexes[write.position-1] == footprint.InTrigger
-		})
-	})
-}
-
 // listReplacedColumns returns the columns of t that {replaced} has.
 func (p *plan) listReplacedColumns(t *table) []string {
-	if p.hasBlindWrites(t) || p.expected.storesRows {
+	if p.comparesWrites(t) || p.expected.storesRows {
 		return t.ListColumnNames()
 	}
 	return addDistinct(slices.Clone(t.Key), t.oldColumns...)

@@ -43,8 +43,7 @@ type tableObjects struct {
 	SummableShapes []int
 }
 
-// newTableObjects takes isGuarded as true if the overwrite rule compares each write of table.
-func newTableObjects(table *footprint.QueuedTable, isGuarded bool) tableObjects {
+func newTableObjects(table *footprint.QueuedTable) tableObjects {
 	objects := tableObjects{QueuedTable: table}
 	var keyNames []string
 	for index, name := range table.Key {
@@ -59,7 +58,7 @@ func newTableObjects(table *footprint.QueuedTable, isGuarded bool) tableObjects 
 		if isStable {
 			objects.StableShapes = append(objects.StableShapes, shape)
 		}
-		if isStable || statement.IsSummable && !isGuarded {
+		if isStable || statement.IsSummable {
 			objects.SummableShapes = append(objects.SummableShapes, shape)
 		}
 	}

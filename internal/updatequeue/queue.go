@@ -75,7 +75,7 @@ type Table struct {
 // Build returns the queue for as many of the root tables rootOIDs as possible, or nil.
 // obstacle says why one of them is omitted. querier is the session that executes file.
 func Build(
-	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32, blindWrites []footprint.BlindWrite,
+	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32,
 ) (queue *Queue, obstacle string, err error) {
 	analysis, err := footprint.AnalyzeQueue(ctx, querier, file, tables)
 	if err != nil {
@@ -84,7 +84,7 @@ func Build(
 	for {
 		found, err := analysis.FindRange(rootOIDs)
 		if err == nil && len(found.Tables) > 0 {
-			queue, err = newQueue(found, blindWrites)
+			queue, err = newQueue(found)
 		}
 		rejection, isRejection := errors.AsType[*footprint.QueueError](err)
 		if !isRejection {
@@ -95,15 +95,12 @@ func Build(
 	}
 }
 
-func newQueue(found *footprint.QueueRange, blindWrites []footprint.BlindWrite) (*Queue, error) {
+func newQueue(found *footprint.QueueRange) (*Queue, error) {
 	queue := &Queue{FirstIndex: found.FirstIndex, LastIndex: found.LastIndex, CatchesErrors: found.CatchesErrors, Blocks: map[int]string{}, Functions: map[uint32]Body{}}
 	queue.HasIndependentDeferredCode = found.HasIndependentDeferredCode
 	editors := map[*syntax.Procedure]*editor{}
 	var objects []tableObjects
 	for _, table := range found.Tables {
-		if !hasOneOverwriteRule(table, blindWrites) {
-			return nil, &footprint.QueueError{Table: table.Table, Reason: "the overwrite rule covers other columns in each statement"}
-		}
 		for shape, statement := range table.Statements {
 			if editors[statement.Body] == nil {
 				editors[statement.Body] = &editor{statement: statement}
@@ -113,8 +110,7 @@ func newQueue(found *footprint.QueueRange, blindWrites []footprint.BlindWrite) (
 				return nil, &footprint.QueueError{Table: table.Table, Reason: err.Error()}
 			}
 		}
-		isGuarded := slices.ContainsFunc(blindWrites, func(write footprint.BlindWrite) bool { return write.CanReach(table.Table) })
-		objects = append(objects, newTableObjects(table, isGuarded))
+		objects = append(objects, newTableObjects(table))
 		queue.Tables = append(queue.Tables, Table{OID: table.OID, EquivalentSQL: formatEquivalentUpdate(table), WriterIndexes: table.WriterIndexes})
 	}
 	for body, edited := range editors {
@@ -127,17 +123,6 @@ func newQueue(found *footprint.QueueRange, blindWrites []footprint.BlindWrite) (
 	setup, err := formatObjects(objects)
 	queue.SetupSQL = "DO " + setup
 	return queue, err
-}
-
-// hasOneOverwriteRule reports whether one statement can stand for all writers of table.
-func hasOneOverwriteRule(table *footprint.QueuedTable, blindWrites []footprint.BlindWrite) bool {
-	rules := map[int]string{}
-	for _, write := range blindWrites {
-		if write.CanReach(table.Table) {
-			rules[write.StatementIndex] += fmt.Sprintf("%d %q %v", write.Kind, slices.Sorted(slices.Values(write.Columns)), write.Literals)
-		}
-	}
-	return !slices.ContainsFunc(table.WriterIndexes, func(index int) bool { return rules[index] != rules[table.WriterIndexes[0]] })
 }
 
 func formatEquivalentUpdate(table *footprint.QueuedTable) string {
@@ -160,24 +145,6 @@ func (q *Queue) ExtendFile(file *proposal.File) *proposal.File {
 	}
 	extended.Statements = append(extended.Statements, file.Statements[q.LastIndex+1:]...)
 	return &extended
-}
-
-// ExtendBlindWrites converts the blind writes of a file to those of the extended file.
-func (q *Queue) ExtendBlindWrites(writes []footprint.BlindWrite, tables *catalog.Catalog) (extended []footprint.BlindWrite) {
-	for _, write := range writes {
-		for position, table := range q.Tables {
-			if slices.Index(table.WriterIndexes, write.StatementIndex) == 0 && write.CanReach(tables.GetTable(table.OID)) {
-				replayed := write
-				replayed.StatementIndex = q.LastIndex + 1 + position
-				extended = append(extended, replayed)
-			}
-		}
-		if write.StatementIndex > q.LastIndex {
-			write.StatementIndex += len(q.Tables)
-		}
-		extended = append(extended, write)
-	}
-	return extended
 }
 
 // EncodeFunctions returns q.Functions as JSON.

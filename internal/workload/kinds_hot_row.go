@@ -34,6 +34,7 @@ func buildHotRounding(b *builder) {
 
 // buildHotRead computes from the hot row without writing it.
 func buildHotRead(b *builder) {
+	b.addDirective("overwrite accounts.balance")
 	b.addStatementf("SELECT credit_account(%d, 1 + balance %% 1000, '%s') FROM accounts WHERE id = %d", b.drawColdID(), b.name, HotAccountID)
 	b.addLedgerWebhooks()
 }
@@ -41,6 +42,7 @@ func buildHotRead(b *builder) {
 // buildHotReadThenWrite loses customers' updates if it runs as a plain READ
 // COMMITTED transaction.
 func buildHotReadThenWrite(b *builder) {
+	b.addDirective("overwrite accounts.balance")
 	b.addStatementf(`DO $$
 DECLARE
     current_balance bigint;

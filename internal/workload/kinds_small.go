@@ -129,6 +129,7 @@ ON CONFLICT (account_id, day) DO UPDATE SET amount = t.amount + excluded.amount`
 }
 
 func buildDoBlock(b *builder) {
+	b.addDirective("overwrite accounts.balance") // The amount follows the balance, so it can differ from the rehearsal's.
 	b.addStatementf(`DO $$
 DECLARE
     account record;

@@ -36,6 +36,13 @@ func (g *generator) generateWrite(t *table, s scope) string {
 	})
 }
 
+func (g *generator) allowOverwrite(t *table, columnName string) {
+	overwritten := ColumnName{t.qualifiedName, columnName}
+	if t.qualifiedName != "" && !slices.Contains(g.current.Overwrites, overwritten) {
+		g.current.Overwrites = append(g.current.Overwrites, overwritten)
+	}
+}
+
 // generateAssignments returns the list after SET. s has the values of the target row.
 func (g *generator) generateAssignments(t *table, s scope) string {
 	candidates := t.listWritableColumns()
@@ -45,10 +52,7 @@ func (g *generator) generateAssignments(t *table, s scope) string {
 	var assignments []string
 	for _, index := range g.random.Perm(len(candidates))[:g.drawInteger(1, 2)] {
 		assigned := candidates[index]
-		overwritten := ColumnName{t.qualifiedName, assigned.name}
-		if t.qualifiedName != "" && !slices.Contains(g.current.Overwrites, overwritten) {
-			g.current.Overwrites = append(g.current.Overwrites, overwritten)
-		}
+		g.allowOverwrite(t, assigned.name)
 		assignments = append(assignments, g.expandRule([]production{
 			{"", 20, true, func() string { return assigned.name + " = " + g.generateColumnValue(assigned, s) }},
 			{"assigned default", 1, true, func() string { return assigned.name + " = DEFAULT" }},
@@ -115,6 +119,7 @@ func (g *generator) generateUpdate(t *table, target source, s scope) string {
 }
 
 func (g *generator) generateDelete(t *table, target source, s scope) string {
+	g.allowOverwrite(t, "*")
 	// The second condition keeps rows for the later cases.
 	restriction := " AND " + g.generateComparison(filterOrderedValues(target.values)[0])
 	if g.canScan(s) && g.drawFeature("joined write", 35) {

@@ -151,11 +151,10 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 	}
 	if len(reader.query.Scans)+len(reader.query.Collisions) == 0 {
 		if len(reader.query.Upserts) > 0 {
-			return &Query{Upserts: reader.query.Upserts, sql: report.SQL}, nil
+			return &Query{Upserts: reader.query.Upserts}, nil
 		}
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
-	reader.query.sql = report.SQL
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
 	reader.query.LocksRows = strings.Contains(text, `"LockRows"`)
 	reader.query.SkipsLockedRows = reader.query.LocksRows && proposal.HasSkipLocked(report.SQL)

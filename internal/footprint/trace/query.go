@@ -1,7 +1,5 @@
 package trace
 
-import "github.com/pgland/pgland/internal/proposal/syntax"
-
 // CopyPrefix starts the statement that copies a row for an update queue. The queue
 // itself validates the values that are then read from the copy.
 const CopyPrefix = "INSERT INTO pg_temp.pgland_copy_"
@@ -33,12 +31,6 @@ type Query struct {
 	Collisions []Relation
 	// Upserts lists the targets of ON CONFLICT DO UPDATE.
 	Upserts []Relation
-	// Assignments has the columns of the SET clauses, and AssignedLiterals their plain literals
-	// in all executions. They are set only by a recorder that counts scans.
-	Assignments      map[string]Assignment
-	AssignedLiterals map[string][]syntax.Literal `json:"-"`
-
-	sql string
 }
 
 // Relation names a table.

@@ -49,9 +49,6 @@ type Trace struct {
 	SubtransactionCount int
 	// UndoneWriteCounts has, by table OID, the row writes that such a block has rolled back.
 	UndoneWriteCounts map[uint32]int64
-	// Callers is set only by a recorder that counts scans. OmitsCallers is true if it has reached a limit.
-	Callers      []Caller
-	OmitsCallers bool
 }
 
 // Recorder traces steps on one connection. It is not safe for concurrent use.
@@ -68,11 +65,6 @@ type Recorder struct {
 	step      *step
 	queries   map[string]*Query
 	byteCount int
-	// assignmentsBySQL caches the results of findAssignments.
-	assignmentsBySQL map[string]assignmentSet
-	// hasCaller is the set of Callers, and callerBytes their size.
-	hasCaller   map[Caller]bool
-	callerBytes int
 	// subtransactionID is the highest that PostgreSQL has reported. They are consecutive within a transaction.
 	subtransactionID int
 }
@@ -105,8 +97,7 @@ type counters struct {
 func NewRecorder(connection *pgconn.PgConn, secret string, countsScans bool) *Recorder {
 	return &Recorder{
 		Trace:      Trace{Labels: map[int]bool{}, ScanCounts: map[uint32]int64{}, UndoneWriteCounts: map[uint32]int64{}},
-		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{}, assignmentsBySQL: map[string]assignmentSet{},
-		hasCaller: map[Caller]bool{},
+		connection: connection, secret: secret, countsScans: countsScans, queries: map[string]*Query{},
 	}
 }
 
@@ -219,11 +210,7 @@ func (r *Recorder) addPlan(text, callStack string) {
 		return
 	}
 	query.Label = r.step.label
-	assigned, sql := r.findAssignments(query), query.sql
-	query.Assignments, query.sql = assigned.assignments, ""
 	merged := r.findShape(query)
-	merged.addAssignedLiterals(assigned.literals)
-	r.addCallers(query, sql, callStack, merged == query && assigned.hasComputedValue())
 	for index, scan := range query.Scans {
 		r.step.scanCounts[merged.Scans[index]] += scan.searchCount
 	}

@@ -175,7 +175,7 @@ END $$;
 -- inside the fence does not depend on what was written before it.
 CREATE OR REPLACE FUNCTION pgland.count_captured_rows(secret text, after_number bigint)
 RETURNS TABLE (leaf oid, inserted bigint, updated bigint, deleted bigint, last_number bigint, is_readable boolean,
-  has_chunks boolean, sole_statement integer)
+  has_chunks boolean, sole_statement integer, zone_nanoseconds bigint)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
@@ -187,25 +187,34 @@ BEGIN
            max(capture_number),
            pgland.can_read_table(coalesce(pg_partition_root(leaf_oid)::oid, leaf_oid)),
            bool_or(old_tid IS NULL AND new_tid IS NULL),
-           CASE WHEN min(statement_index) = max(statement_index) AND NOT bool_or(is_from_trigger) THEN min(statement_index) ELSE -1 END
+           CASE WHEN min(statement_index) = max(statement_index) AND NOT bool_or(is_from_trigger) THEN min(statement_index) ELSE -1 END,
+           (date_part('timezone', now()) * 1e9)::bigint
     FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number
     GROUP BY leaf_oid;
 END $$;
 
+-- Returns those of leaves in which a row version from before oldest_running_xid has been visible since then. A swap,
+-- a rename or ATTACH PARTITION makes rows visible later than their xmin says. Each updates one of these catalog rows.
+CREATE OR REPLACE FUNCTION pgland.filter_unchanged_tables(leaves oid[], oldest_running_xid xid8) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN ARRAY(SELECT t.oid FROM pg_class t WHERE t.oid = ANY (leaves) AND oldest_running_xid <= pg_current_xact_id() AND NOT EXISTS (
+    SELECT FROM pg_class a JOIN pg_namespace n ON n.oid = a.relnamespace
+    WHERE a.oid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t.oid)))
+      AND least(age(a.xmin), age(n.xmin)) <= age(oldest_running_xid::xid)));
+END $$;
+
 -- Returns at least the first row_limit writes of each leaf table and operation, or 2,000 if there
--- are over 400,000 writes in all. It returns as is_blind those that the overwrite rule needs:
---
---   - the writes of blind_statements, and those of triggers to trigger_leaves, and the first updates of
---     preceding_statements, all as far as they are to tracked_leaves;
---   - the writes from which the caller learns which rows of tracked_leaves the proposal created: inserts,
---     deletes, updates of versions from after after_number, and all updates of followed_leaves.
+-- are over 400,000 writes in all. It returns as is_compared those that the overwrite rule needs:
+-- none to allowed_leaves, all to compared_leaves, and otherwise each update or delete that is not a
+-- direct write of one of exempt_statements.
 --
 -- is_unchanged is true if the replaced version and its table's catalog rows are from before oldest_running_xid, which may be NULL.
 -- An update that moves a row to another partition is captured as a delete and an insert.
 CREATE OR REPLACE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
-  blind_statements integer[], preceding_statements integer[], trigger_leaves oid[], tracked_leaves oid[], followed_leaves oid[],
-  oldest_running_xid xid8)
-RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, new_images text, is_original boolean, is_blind boolean, is_unchanged boolean)
+  allowed_leaves oid[], compared_leaves oid[], exempt_statements integer[], oldest_running_xid xid8)
+RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, new_images text, is_original boolean, is_compared boolean,
+  is_unchanged boolean, is_chunk boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
 -- NOT IN takes quadratic time unless the planner expects its hash table to fit.
 SET work_mem = '256MB' AS $$
@@ -213,14 +222,9 @@ DECLARE
   unchanged_leaves oid[];
 BEGIN
   PERFORM pgland.require_secret(secret);
-  -- A swap, a rename or ATTACH PARTITION makes rows visible later than their xmin says. Each updates one of these catalog rows.
-  IF oldest_running_xid IS NOT NULL AND cardinality(tracked_leaves) > 0 THEN
-    unchanged_leaves := ARRAY(SELECT t.oid FROM pg_class t WHERE t.oid = ANY (ARRAY(
-      SELECT DISTINCT leaf_oid FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number
-    )) AND NOT EXISTS (
-      SELECT FROM pg_class a JOIN pg_namespace n ON n.oid = a.relnamespace
-      WHERE a.oid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t.oid)))
-        AND least(age(a.xmin), age(n.xmin)) <= age(oldest_running_xid::xid)));
+  IF oldest_running_xid IS NOT NULL AND cardinality(compared_leaves) > 0 THEN
+    unchanged_leaves := pgland.filter_unchanged_tables(ARRAY(
+      SELECT DISTINCT leaf_oid FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number), oldest_running_xid);
   END IF;
   IF row_limit > 2000 AND EXISTS (SELECT FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number OFFSET 400000) THEN
     row_limit := 2000;
@@ -229,21 +233,19 @@ BEGIN
     -- The sort would be slow with the rows' text.
     WITH captured AS NOT MATERIALIZED (
       SELECT ctid AS location, capture_number, statement_index, is_from_trigger, leaf_oid, old_tid, new_tid, row_count,
-             old_row IS NULL AS is_insert, new_row IS NULL AS is_delete,
-             CASE WHEN is_from_trigger THEN leaf_oid = ANY (trigger_leaves) ELSE statement_index = ANY (blind_statements) END AS is_guarded
+             old_row IS NULL AS is_insert, new_row IS NULL AS is_delete
       FROM pgland.captured_rows WHERE transaction_id = pg_current_xact_id() AND capture_number > after_number)
     SELECT c.statement_index, c.is_from_trigger, c.leaf_oid, pgland.escape_text(whole.old_row), pgland.escape_text(whole.new_row),
            c.is_needed AND NOT c.is_insert
              AND (c.old_tid IS NULL OR (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)),
            c.is_needed,
            -- A frozen version from an earlier epoch can look recent, but no recent one can look old.
-           coalesce(oldest_running_xid <= pg_current_xact_id() AND age(whole.old_xmin) > age(oldest_running_xid::xid)
-             AND c.leaf_oid = ANY (unchanged_leaves), false)
+           coalesce(age(whole.old_xmin) > age(oldest_running_xid::xid) AND c.leaf_oid = ANY (unchanged_leaves), false),
+           c.old_tid IS NULL AND c.new_tid IS NULL
     FROM (SELECT *,
-                 CASE WHEN leaf_oid <> ALL (tracked_leaves) THEN false
-                      WHEN is_guarded OR is_insert OR is_delete OR leaf_oid = ANY (followed_leaves) THEN true
-                      WHEN statement_index = ANY (preceding_statements) AND earlier_count < 10000 AND NOT is_from_trigger THEN true
-                      ELSE old_tid IS NOT NULL AND (leaf_oid, old_tid) IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)
+                 CASE WHEN leaf_oid = ANY (allowed_leaves) THEN false
+                      WHEN leaf_oid = ANY (compared_leaves) THEN true
+                      ELSE NOT is_insert AND (is_from_trigger OR statement_index <> ALL (exempt_statements))
                  END AS is_needed
           FROM (SELECT *, sum(row_count) OVER (PARTITION BY leaf_oid, is_insert, is_delete
                                                ORDER BY capture_number ROWS UNBOUNDED PRECEDING) - row_count AS earlier_count

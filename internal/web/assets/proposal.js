@@ -48,6 +48,13 @@ function createRiskBanner(proposal) {
     [`Line ${risk.line}: ${risk.message}`, risk.keys && formatKeys(risk.keys), risk.hint].map((line) => Boolean(line) && element("p", line)));
 }
 
+function createOverwritesCard(proposal) {
+  const risks = proposal.rehearsal?.overwrite_risks;
+  return Boolean(risks) && !hasVerdict(proposal) && createCard("Columns at risk",
+    element("p", "The proposal is refused if it would lose someone else's write to one of these, unless the file has that line."),
+    risks.map((risk) => element("p", element("code", risk.directive), Boolean(risk.has_changed) && element("span.muted", " written during the rehearsal"))));
+}
+
 function createFactsCard(proposal) {
   const { rehearsal } = proposal;
   const facts = [
@@ -98,7 +105,7 @@ export async function showProposal(content, identity) {
     if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }
-    replaceContent(report, createSeriesCard(proposal), createRowsCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
+    replaceContent(report, createSeriesCard(proposal), createRowsCard(proposal), createOverwritesCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
     replaceContent(sidebar, createFactsCard(proposal), createTimelineCard(proposal, events));
     shown = proposal;
     return !hasVerdict(proposal);

@@ -1,0 +1,52 @@
+package overwrite
+
+import "time"
+
+const (
+	// clockTolerance covers a column that rounds to seconds.
+	clockTolerance = time.Second
+	// The capture prints times in ISO style and in UTC.
+	timestampWithZoneLayout = time.DateTime + "-07"
+)
+
+// Clock has the readings of the database's clock between which an execution has run.
+type Clock struct {
+	// StartedAt is the execution's now().
+	StartedAt time.Time
+	// Now follows the writes that are recorded.
+	Now time.Time
+	// ZoneOffset is that of the session's time zone, east of UTC.
+	ZoneOffset time.Duration
+}
+
+// isStamp reports whether after is the current time, and before is NULL or not in the future.
+// A value without a time zone can be in the session's, or in UTC.
+func (c Clock) isStamp(before, after value, kind valueKind) bool {
+	switch kind {
+	case kindTimestampWithZone:
+		return c.isStampInZone(before, after, timestampWithZoneLayout, 0)
+	case kindTimestamp:
+		return c.isStampInZone(before, after, time.DateTime, c.ZoneOffset) || c.isStampInZone(before, after, time.DateTime, 0)
+	case kindDate:
+		return c.isStampInZone(before, after, time.DateOnly, c.ZoneOffset)
+	default:
+		return false
+	}
+}
+
+func (c Clock) isStampInZone(before, after value, layout string, offset time.Duration) bool {
+	earliest := c.StartedAt.Add(offset - clockTolerance)
+	latest := c.Now.Add(offset + clockTolerance)
+	if layout == time.DateOnly {
+		earliest = earliest.Truncate(24 * time.Hour)
+	}
+	newTime, err := time.Parse(layout, after.text)
+	if err != nil || newTime.Before(earliest) || newTime.After(latest) {
+		return false
+	}
+	if before.isNull || before.text == "-infinity" {
+		return true
+	}
+	oldTime, err := time.Parse(layout, before.text)
+	return err == nil && !oldTime.After(latest)
+}

@@ -1,0 +1,182 @@
+package overwrite
+
+// This file compares the net changes of a landing with the baseline.
+
+import (
+	"maps"
+	"slices"
+)
+
+// comparison is the state of a Recorder whose rule has a baseline.
+type comparison struct {
+	// uncomparedIndexes and violations are by the index into Recorder.changes.
+	uncomparedIndexes map[int]bool
+	violations        map[int]*violation
+	// untracked has the violations of the other rows.
+	untracked  violationSummary
+	duplicates map[duplicateKey]duplicateRows
+}
+
+// duplicateRows describes the changed rows that are equal, in a table without a key.
+type duplicateRows struct {
+	count        int
+	hasRecentRow bool
+}
+
+type duplicateKey struct {
+	rootOID uint32
+	rowHash string
+}
+
+func newComparison() comparison {
+	return comparison{uncomparedIndexes: map[int]bool{}, violations: map[int]*violation{}, untracked: violationSummary{}, duplicates: map[duplicateKey]duplicateRows{}}
+}
+
+func (c *comparison) clone() comparison {
+	return comparison{
+		uncomparedIndexes: maps.Clone(c.uncomparedIndexes), violations: maps.Clone(c.violations),
+		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates),
+	}
+}
+
+// matchKeylessRow sets change.isRehearsed for as many equal rows as the rehearsal changed.
+func (c *comparison) matchKeylessRow(change *parsedChange) {
+	root := change.table
+	if len(root.Key) > 0 || !root.hasRehearsedKey() || change.hasUnknownOrigin {
+		return
+	}
+	key := duplicateKey{root.OID, root.formatRowKey(change.oldValues)}
+	rehearsedCount := root.rehearsed.countEqualRows(key.rowHash)
+	if rehearsedCount == 0 {
+		return
+	}
+	rows := c.duplicates[key]
+	rows.count++
+	rows.hasRecentRow = rows.hasRecentRow || !change.isUnchanged
+	c.duplicates[key] = rows
+	change.isRehearsed = rows.count <= rehearsedCount
+	change.isUnchanged = !rows.hasRecentRow // The recent row may have been matched in place of this one.
+}
+
+// CompareRows compares the rows that were written since its last call. [Recorder.Check] then needs no time for them.
+func (r *Recorder) CompareRows() error {
+	for changeIndex := range r.comparison.uncomparedIndexes {
+		change, err := r.changes[changeIndex].parseValues()
+		if err != nil {
+			return err
+		}
+		delete(r.comparison.violations, changeIndex)
+		found := r.findViolation(change)
+		if found != nil {
+			r.comparison.violations[changeIndex] = found
+		}
+	}
+	r.comparison.uncomparedIndexes = map[int]bool{}
+	return nil
+}
+
+// findViolation returns nil if change passes.
+func (r *Recorder) findViolation(change parsedChange) (found *violation) {
+	if change.isRehearsed {
+		return nil
+	}
+	root := change.table
+	key := root.formatRowKey(change.oldValues)
+	var cells []rehearsedCell
+	if root.hasRehearsedKey() && len(root.Key) > 0 && !change.hasUnknownOrigin {
+		cells = decodeCells(root.rehearsed.Rows[key])
+	}
+	// A stored old value takes precedence over the age of the row, because a restored database reuses transaction IDs.
+	trustsAge := r.rule.SkipsUnchangedRows(root.Table) || r.rule.OmitsValues
+	for _, protected := range root.protectedColumns {
+		cell := change.newCell(protected, cells)
+		dependsOnAge := trustsAge || cell.rehearsed.before == ""
+		if change.isUnchanged && dependsOnAge || cell.passes(r.clock) {
+			continue
+		}
+		if found == nil {
+			found = &violation{
+				table: root, key: key, isDelete: change.newValues == nil, dependsOnAge: true,
+				rehearsed: cell.rehearsed.before, current: newDigest(cell.before, protected.kind),
+			}
+		}
+		found.columns = append(found.columns, protected)
+		found.dependsOnAge = found.dependsOnAge && dependsOnAge
+	}
+	return found
+}
+
+// landedCell is the net change of one cell in a landing.
+type landedCell struct {
+	kind   valueKind
+	before value
+	// after is nil if the row is deleted.
+	after *value
+	// isReplaced is true if a write without an exemption has changed the cell.
+	isReplaced bool
+	rehearsed  rehearsedCell
+	// rehearsedNumber is nil if the rehearsal has no amount for the cell.
+	rehearsedNumber *NumberChange
+	// canFillAbsence is true if a NULL or an absent JSON key cannot be the removal of a value that the rehearsal saw.
+	canFillAbsence bool
+}
+
+// newCell takes rehearsedCells as nil if the baseline lacks the row.
+func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell) landedCell {
+	cell := landedCell{kind: protected.kind, before: c.oldValues[protected.index], isReplaced: slices.Contains(c.replacedIndexes, protected.index)}
+	if c.newValues != nil {
+		cell.after = &c.newValues[protected.index]
+	}
+	if c.table.rehearsed != nil && c.table.rehearsed.isUnknown && slices.Contains(c.table.comparedColumns, protected) {
+		cell.rehearsed = rehearsedCell{change: cell.before.text, isReplaced: true} // The rehearsal may have set this very number.
+	}
+	var summary ColumnBaseline
+	if c.hasUnknownOrigin || c.table.rehearsed != nil && protected.rehearsedIndex < 0 {
+		return cell
+	} else if c.table.rehearsed != nil {
+		summary = c.table.rehearsed.Columns[protected.rehearsedIndex]
+	}
+	switch {
+	case rehearsedCells != nil:
+		cell.rehearsed = rehearsedCells[protected.rehearsedIndex]
+		cell.rehearsedNumber = &NumberChange{Before: cell.rehearsed.before.getText(), After: cell.rehearsed.change}
+	case !summary.HasMixedAmounts:
+		cell.rehearsedNumber = summary.FirstChange
+	}
+	if summary.HasPartialAmounts {
+		cell.rehearsedNumber = nil
+	}
+	cell.canFillAbsence = rehearsedCells == nil && len(c.table.Key) > 0 && !summary.HasOmittedValue
+	return cell
+}
+
+func (c *landedCell) hasRehearsedValue() bool {
+	return c.rehearsed.before != "" && c.rehearsed.before == newDigest(c.before, c.kind)
+}
+
+// passes is the rule for one cell.
+func (c *landedCell) passes(clock Clock) bool {
+	switch {
+	case c.hasRehearsedValue():
+		return true
+	case c.after == nil:
+		return false
+	case !c.isReplaced && !c.rehearsed.isReplaced:
+		return true
+	case c.keepsValue(): // If that is also the rehearsal's result, two equal increments would become one.
+		return !c.kind.isNumber() || c.before.isNull || c.after.text != c.rehearsed.change
+	case c.before.isNull && c.canFillAbsence:
+		return true
+	case c.kind.isNumber():
+		return c.rehearsedNumber != nil && c.rehearsedNumber.hasSameAmount(NumberChange{Before: c.before.text, After: c.after.text}, c.kind)
+	case c.kind == kindJSON:
+		change := compareDocuments(c.before, *c.after)
+		return change.isCoveredBy(c.rehearsed.change) || !change.replacesValue && c.canFillAbsence
+	}
+	return clock.isStamp(c.before, *c.after, c.kind)
+}
+
+// keepsValue ignores the scale of a number.
+func (c *landedCell) keepsValue() bool {
+	return c.before == *c.after || c.kind == kindDecimal && NumberChange{Before: c.before.text, After: c.after.text}.hasSameAmount(NumberChange{Before: "0", After: "0"}, c.kind)
+}

@@ -1,0 +1,49 @@
+# The overwrite rule compares values
+
+## Problem
+
+The earlier rule ([overwrite-rule.md](overwrite-rule.md)) tried to prove that code reads a value before it replaces it. After more than forty
+fixes it had about 6,700 lines and a manual of 1,800 words. It still let `SET balance = 105 WHERE balance > 0` erase a deposit, and did not
+cover a plain `DELETE`. Of 603 cases that its tests called valid, 262 left no trace of the customer's value, and it passed 252 of those.
+
+## Options
+
+A throwaway prototype applied each candidate to 776 model-labelled overwrites, those 603 cases, and the corpus after 5,000 and 60,000
+customer transactions. Parentheses omit labels that proved questionable.
+
+| Candidate | Missed, of 776 | Refused, of 603 | Corpus refused, of 302 |
+| --- | ---: | ---: | ---: |
+| The earlier rule | 9 (9) | 26 (16) | not run |
+| Only the directive | 1 (0) | 570 (298) | 71 / 82 |
+| The same amount, and current times | 1 (0) | 527 (256) | 24 / 26 |
+| Those, and any top-level read of the column | 18 (17) | 482 (223) | 13 / 14 |
+| Those, and a second execution with the value reset | 103 (100) | 271 (12) | 11 / 11 |
+| The four clauses on values | 28 (0) | 440 (178) | 11 / 13 |
+| Values, and syntax with any guard in `WHERE` | 45 (17) | 416 (163) | 4 / 5 |
+| Values, and syntax also of nested statements | 29 (1) | 423 (162) | 3 / 3 |
+| **Values, top-level syntax, and deletes covered** | 28 (0) | 432 (170) | 6 / 9 |
+
+The first guess was the second execution. It fails because "the outcome depends on the old value" is not "the value survives": a history
+trigger makes any constant pass.
+
+## Decisions in the implementation
+
+- **Versions are linked by their text, not by key.** The earlier rule needed cases for changed keys, deferrable keys, expression indexes and
+  case folding. A hash of the whole version needs none, and an unmatched delete is simply a delete. A user's trigger that fires before pgland's
+  is captured before the write that caused it, so a write can wait for its predecessor.
+- **The baseline stores only what can be compared.** Storing every net change would add a row of evidence for each row of
+  `SET points = points + 1` on a table with an `updated_at` trigger. The analysis selects the columns, and rows with only current times are
+  omitted. A value that is missing counts as someone else's, so a wrong analysis can only refuse.
+- **Beyond its limits the rule gets stricter instead of refusing the file.** Per column it keeps whether all omitted rows were `NULL` and
+  got one amount, so a backfill and a bulk credit of any size still land.
+- **`BEFORE` triggers.** The capture sees only the final row, so no value shows that a trigger replaced the result of `SET`. The syntax
+  exemption is withheld from each column that such a trigger can assign.
+- **`shadow` reads `xmin` from the live row**, and formats only recent rows unless the baseline has values for the table.
+- **A delete and an insert under `shadow`** can be in different batches. Matching them would need a pass over all staged rows in the fence.
+  `shadow` declines instead if such a delete does not pass by itself.
+- **A staged range now commits in a second round trip.** Its `COMMIT` was pipelined behind the queries that the server judges, so a
+  server that adopted the job after a crash could skip a range that had failed the rule or a check. This was found by reading the code.
+- **Evidence of the earlier format is not converted.** It lacks deletes and guarded writes. Rehearsing again and comparing with that would
+  hide every write since the author's rehearsal, so every row written since the submission is protected instead.
+- **The report's order** needs columns, but the primary's counters are per table. If a rehearsal has several risks in written tables, it reads
+  up to 200 rehearsed rows of each on the primary. Other rehearsals open no connection there.
