@@ -41,7 +41,7 @@ func TestInterruptReleasesLocksWhileTheServerLogIsBlocked(t *testing.T) {
 	err := f.run(func(ctx context.Context, guard *fence.Guard) error {
 		f.executeLocking(ctx, guard, 0, creditSQL)
 		sleep := f.connection.PgConn().Exec(ctx, `SELECT pg_sleep(60)`)
-		require.NoError(t, <-f.startCustomer(`SET lock_timeout = '30s'; `+customerSQL))
+		require.NoError(t, pgtest.ReceiveValue(t, f.startCustomer(customerSQL)))
 		return sleep.Close()
 	})
 	requireFenceError(t, err, fence.KindTimeout)
