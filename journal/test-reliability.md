@@ -46,3 +46,12 @@ One test applies P5's limit to a short benchmark. Its failures on a virtual mach
 In one failure the watchdog was runnable for 48 ms, and on a CPU for 3 of them. The cluster alone
 saturates such a machine, so P5's condition does not hold there. The test keeps 50 ms on 8 cores or
 more, and uses 1 s below. That is weaker: two cores do not test the 50 ms.
+
+## A commit on a primary that is cut off
+
+`TestSeriesAppliesEachKeyOnceThroughACrashAndAFailover` timed out once on an idle machine. It blocked a landing with a row lock, cut off the
+standbys, released the lock, and waited for the commit. But no attempt starts once the standbys have been silent for a second, so the test
+needed a retry within that second. With 0.5 s between the partition and the release the part still committed. With 1.5 s the test timed out at the same line.
+
+`TestUnreplicatedLandingIsNeitherReportedNorReleased` had the same race. Both now stop the server at `landing_before_fence`, inside an admitted
+attempt, and make the partition there. Their assertions are unchanged, and the second still detects both of its deliberate defects.
