@@ -68,16 +68,13 @@ func TestSpaceEstimateIncludesNewRowsOfWrittenTables(t *testing.T) {
 	assert.NoError(t, f.prepareLanding(f.prepare(`DELETE FROM documents`)))
 }
 
-// This is expected to fail: the free space is compared only with an estimate, before the attempt.
-func TestAttemptEndsBeforeItsCapturedRowsExceedTheFreeSpace(t *testing.T) {
-	const availableBytes = 1_000_000
+func TestAttemptEndsOnceItsCapturedRowsExceedTheFreeSpace(t *testing.T) {
 	f := newFixture(t, documentsSQL)
-	f.setAvailableBytes(availableBytes)
-	request := f.prepare(updateDocumentsSQL)
-	f.write(enlargeDocumentsSQL)
+	f.setAvailableBytes(1e6)
+	// Only the landing sleeps, for 0.2 s at each row.
+	request := f.prepare(updateDocumentsSQL + ` + length(pg_sleep(length(body) / 1e6)::text)`)
+	f.write(`UPDATE documents SET body = (SELECT string_agg(md5(number::text), '') FROM generate_series(1, 6250) number)`)
 	require.NoError(t, f.prepareLanding(request))
-	f.requireLanded(request)
-	capturedBytes := pgtest.QueryValue[int](t, f.Connect(t), `SELECT pg_total_relation_size('pgland.captured_rows')`)
-	require.Greater(t, capturedBytes, availableBytes)
-	t.Skipf("expected failure: rows that grew after the rehearsal took %d bytes, and %d were free", capturedBytes, availableBytes)
+	assert.Contains(t, f.requireRefused(request, model.ReasonUnsupported).Message, "before it filled the disk")
+	assert.Zero(t, pgtest.QueryValue[int](t, f.Connect(t), `SELECT sum(view_count) FROM documents`))
 }

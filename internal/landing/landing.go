@@ -292,7 +292,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		err = l.request.VerifyDefinitions(ctx, current.session.GetConnection())
 	}
 	if err == nil {
-		err = current.run(ctx)
+		err = l.runWithSpaceLimit(ctx, current.run)
 	}
 	err = l.reviewError(current.reviewOverwrite(err))
 	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}
