@@ -24,3 +24,6 @@ A transaction from before the swap gets `40001` if it exports its snapshot. Ever
 | Mark the function as set-returning, which that message rejects | The planner then does not inline it, so every SQL call went unchecked. Calls inside `COALESCE` failed. |
 | Give it a polymorphic result and a default argument, so that only SQL can resolve its type | `GRANT` and `has_function_privilege` no longer found `pg_export_snapshot()`. |
 | Revoke `EXECUTE` (not tried) | SQL calls need it too, and superusers bypass it. |
+
+**Caching no plan while any older snapshot exists** would close the gap, and was measured by fixing the result of `can_import_old_snapshot` after a swap. `pgbench -M prepared -c 3 -T 4` ran a transaction of four statements by key, two of them on the swapped table, on three cores of a busy machine.
+In alternating runs it reached 2,690, 2,226 and 2,291 transactions a second with cached plans, and 1,317, 975 and 951 without: 42 to 49%. A primary at 70% of its capacity would fall behind after each swap for as long as its longest report runs, so the assumption stays.
