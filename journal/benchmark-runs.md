@@ -203,3 +203,60 @@ outside it. So the fence is 2 round trips, and 12 of the 15 lie in the request, 
 | Separate machines | 8ac9db6 |
 | `large`, little memory | e2ea47d |
 | Rehearsals left open | 6d02fa9 |
+
+## Figures from before the scorecard
+
+The figures in this section are those of the previous landing engine. On 8 cores at 4,000 writes/s, the current one takes 51 to 74 s for
+`run mixed --proposals 200`, which took 39 to 46 s.
+
+PostgreSQL 18.6. Pairs are p50 / p99 in ms. **Each row is a single run**, with the checker on.
+
+One 32-core AMD EPYC machine runs the three nodes, both servers, the branch host, the load and the checker,
+on 250 MB. The host's files are in memory (`--branch-dir /dev/shm`), which keeps its writes off the primary's disk
+and flatters the time to a branch. 60,000 writes/s is this machine's limit,
+so most runs use 70% of that.
+
+| Command after `pgland-bench run` | Valid proposals landed | Land to verdict | Bare | Submit to verdict | Customers' p99.9, without and with proposals | Longest wait on a landing |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hot-row --seed 90501` (60,000/s) | 1,000 of 1,000, each with one rehearsal and one attempt | 25 / 81 | 4.0 / 9.2 | 921 / 1,437 | 14, 861 | 14 to 24 |
+| `burst --rate 42000 --seed 90518` | 132 of 132, in 4.2, 5.0 and 4.9 s | 1,452 / 2,869 | 6.6 / 16 | 3,074 / 4,968 | 14, 73 | 22 to 34 |
+| `vacuum --rate 42000 --proposals 1150 --seed 90503` | 899 of 899 small | 24 / 544 | 3.5 / 32 | 828 / 1,468 | 20, 638 | 25 to 34 |
+| | 103 of 103 medium | 139 / 787 | 15 / 154 | 1,308 / 2,671 | | |
+| `mixed --rate 42000 --submitters 1 --seed 90505`, stopped after 100 s | 124 of 124 small | 22 / 178 | 3.9 / 50 | 497 / 1,119 | 10, 32 | 10 to 17 |
+| | 21 of 21 medium | 131 / 331 | 21 / 102 | 1,023 / 1,597 | | |
+| `day --rate 42000 --seed 90504` | 2,412 of 2,412 small | 19,939 / 29,737 | 3.4 / 34 | 21,217 / 31,228 | 10, 800 | 40 to 49 |
+| | 275 of 275 medium | 23,904 / 53,969 | 14 / 146 | 25,100 / 55,378 | | |
+
+The checker found no violation, and ran without its storage check. `burst` shared its machine with other work. Four more of its runs at 42,000/s had bursts of
+2.6 to 6.2 s, except for 14 to 20 s beside test suites. In `day`, 200 submitters queue for 14 landings a second.
+
+In `hot-row`, the hot row's own rate fell from 5,268 to 3,163 writes/s, and 10 s behind. Seal-and-retry landed 0 of 1,000 within three attempts.
+In an earlier run, SERIALIZABLE committed 94 of 407 within three attempts, and 337 within 100.
+
+### Targets
+
+| Target | Command | Result |
+| --- | --- | --- |
+| Hot row: all land, p99 at most 250 ms | `run hot-row` | Met |
+| A burst of 50 ends in 10 s | `run burst` | Met at 42,000/s. **Missed** in five runs of six at 60,000/s, with bursts of 26 to over 70 s ([causes](landing-latency.md)). |
+| 99.9% of small and medium proposals land | `run vacuum`, `run day` | Met on 250 MB. **Missed** on [50 GB](../docs/benchmarks.md#50-gb): 99.6% without faults. |
+| Large proposals land | `run large` | 6 of 6 at 6,000/s on 8 cores. See [large-changes.md](../docs/large-changes.md). |
+| Small: p99 at most twice the bare time | `run mixed --submitters 1` | **Missed**: 3.6 times. [The floor](landing-latency.md) is the bare time plus five messages. |
+| Medium: twice the bare time plus 100 ms | The same | **Missed**: 331 ms against 304 |
+| Small: submit to verdict in 1 s | The same | **Missed**: 1.1 s, nearly all of it for the branch |
+| 3,000 proposals end in 5 minutes | `run day` | Met: 211 s |
+| Customers meanwhile | The same | Throughput 99.8%, and no deadlock or cancellation. p99.9 **missed**: 790 ms more, against a limit of 50. With one submitter it is 22 ms more. |
+| Verdict to effect in 100 ms | The same | **Missed**: 18 / 111. In `vacuum` it is 12 / 65. |
+| Idle cost of 5% | `run idle-overhead --rate 42000 --quiet 8s` | **Missed**: 15.9% of 161 µs a write, and 16 µs for decoding ([designs tried](commit-gate.md)) |
+| Change feed, a backlog of effects, a million past proposals | Go benchmarks | See [replication](../docs/replication.md#capacity), [effects](../docs/effects.md#scheduling) and [history](../docs/maintenance.md#history). |
+
+### Against the baseline
+
+Commit cf526ad and 8ac9db6 alternately on one 8-core machine, whose speed varied, with the same benchmark program:
+`run mixed --existing --pgland PROGRAM --rate 6000 --proposals 200`.
+
+| Seed | Small, land to verdict: old | New | Landing attempts for small ones: old, new | All ended: old, new |
+| --- | --- | --- | --- | --- |
+| 21 | 465 / 7,401 | 71 / 634 | 271, 166 | 59 s, 40 s |
+| 22 | 240 / 7,930 | 41 / 227 | 291, 161 | Over 100 s, 21 s |
+| 23 | 44 / 243 | 30 / 154 | 166, 165 | 18 s, 14 s |
