@@ -10,8 +10,8 @@ The first version had two flags for the whole proposal, and trusted a handler th
 
 A second review found a `NOWAIT` in an `INSTEAD OF` trigger, which the analysis does not see. If a handler encloses opaque code, a `NOWAIT` in the [dumps of queries](bug-skip-locked-in-function.md) now refuses the landing. A third found an error code that a handler raises only under an `IF`, so every `RAISE` of a handler counts. A fourth translated the error in a called function, and by `ASSERT`. A handler that does more than build a message now counts as raising any code. A fifth showed that `to_char` in a message then refused valid code. The common built-in functions and `EXTRACT` are now accepted there, by name, unless the call names another schema.
 
-**Not done.** A handler, a `lock_timeout` or a `LOCK ... NOWAIT` that is itself in opaque code is not found: `TestHandlerInOpaqueCodeIsRefusedAroundNoWait` is an expected failure.
+**Not done.** A handler, a `lock_timeout` or a `LOCK ... NOWAIT` that is itself in opaque code is not found.
 
 **Cost.** A handler counts for its whole function, and any handler that continues counts for a translated error with its own code. A `NOWAIT` in opaque code counts for a handler around any opaque code. A loop that retries until it has the lock is refused too.
 
-**Tests.** `TestFunctionThatContinuesWithoutALockIsRefused`, `TestNoWaitInOpaqueCodeIsRefusedInsideAHandler`, `TestLockErrorThatAHandlerTranslatesWithoutRaiseIsFollowed` and `TestOnlyAHandlerThatALockErrorReachesIsRefused`.
+This analysis and its tests were [replaced](bug-skip-locked-in-function.md) by a declaration.

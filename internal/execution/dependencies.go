@@ -31,10 +31,6 @@ type Dependencies struct {
 	CallsImmutableFunction bool `json:"calls_immutable_function,omitempty"`
 	// HasClockLiteral is true if a stored function can have a literal such as 'now', whose value a session's plans keep.
 	HasClockLiteral bool `json:"has_clock_literal,omitempty"`
-	// HasLargeStatement is true if the dump of a statement was too slow for a landing that holds locks.
-	HasLargeStatement bool `json:"has_large_statement,omitempty"`
-	// CatchesUnseenLockErrors is that of [footprint.Footprint].
-	CatchesUnseenLockErrors bool `json:"catches_unseen_lock_errors,omitempty"`
 	// UsesLoginTable is true if it uses a table that each login writes. A branch then has rows that no change feed reports.
 	UsesLoginTable bool `json:"uses_login_table,omitempty"`
 	// BaseImageOIDs lists the tables whose images have values that their row type rejects. See [catalog.BaseColumns].
@@ -50,9 +46,8 @@ const dependenciesQuery = `
 // LoadDependencies returns the dependencies of an execution in this session.
 func (s *Session) LoadDependencies(ctx context.Context, executed *footprint.Footprint, soleWriters map[uint32]int) (*Dependencies, error) {
 	dependencies := &Dependencies{
-		CatchesUnseenLockErrors: executed.CatchesUnseenLockErrors,
-		ObjectOIDs:              executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
-		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters, HasLargeStatement: s.hasDumpedLargeStatement,
+		ObjectOIDs: executed.SchemaObjects, SettingsDigest: s.settingsDigest, IsOpaque: executed.IsOpaque,
+		ChangesSettings: executed.ChangesSettings || executed.DefinesSettings, SoleWriters: soleWriters,
 	}
 	var sources []string
 	err := s.connection.QueryRow(ctx, dependenciesQuery, dependencies.ObjectOIDs).Scan(&dependencies.ObjectVersion, &dependencies.CallsImmutableFunction, &sources)

@@ -15,6 +15,9 @@ import (
 func (t *Transaction) QueuePermissions(batch *pgx.Batch, isOpaque bool) {
 	tableNames := t.program.File.CreatedTableNames
 	t.canChangeObjects = isOpaque
+	if isOpaque {
+		t.queueLockStateSources(batch)
+	}
 	if len(tableNames) > 0 || t.program.SetvalMode != footprint.SetvalForbidden {
 		t.canChangeObjects = true
 		t.QueueCountedWrites(batch, 1, `SELECT pgland.allow_object_changes($1, $2, $3, $4)`, t.Secret, tableNames, string(t.program.SetvalMode), t.options.IsRehearsal)

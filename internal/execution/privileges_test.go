@@ -23,7 +23,7 @@ func runJobs(t *testing.T, database *installtest.Database, commands ...string) (
 	session := connectRunner(t, database)
 	defer session.Close()
 	database.Exec(t, `DELETE FROM jobs`)
-	program := rehearseSource(t, session, `CALL run_jobs()`).Program
+	program := rehearseSource(t, session, "-- pgland:lock-independent\nCALL run_jobs()").Program
 	_, err := database.Connect(t).Exec(t.Context(), `INSERT INTO jobs (command) SELECT unnest($1::text[])`, commands)
 	require.NoError(t, err)
 	transaction := beginExecution(t, session, program)

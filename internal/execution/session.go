@@ -68,10 +68,8 @@ type Session struct {
 	isUseKnown    bool
 	hasState      bool
 	hasStalePlans bool
-	// hasPlannedSkipLocked and hasPlannedNoWait are true once the dump of a query has had that clause.
-	hasPlannedNoWait        bool
-	hasPlannedSkipLocked    bool
-	hasDumpedLargeStatement bool
+	// dumps is empty unless the session has run opaque code, after which it is not reused.
+	dumps dumpSummary
 }
 
 // Connect opens a session with config, whose user is the runner of role. Every
@@ -237,7 +235,7 @@ func (s *Session) Rollback(ctx context.Context) {
 // error, such as ErrSessionNotReusable, the session must be closed.
 func (s *Session) Reset(ctx context.Context) error {
 	s.Rollback(ctx)
-	if s.hasState || s.hasLoginTrigger || s.hasPlannedSkipLocked || s.hasPlannedNoWait || !s.isUseKnown {
+	if s.hasState || s.hasLoginTrigger || !s.isUseKnown {
 		return ErrSessionNotReusable
 	}
 	s.isUseKnown = false

@@ -75,6 +75,8 @@ type Transaction struct {
 	// captured writes at the most recent mark.
 	markTime       time.Time
 	markWriteCount int64
+	// lockStateSources is nil until QueuePermissions has run for opaque code.
+	lockStateSources *lockStateSources
 }
 
 // Begin starts an execution, and a transaction unless the caller has. It returns

@@ -1,7 +1,6 @@
 package footprint
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -57,8 +56,6 @@ type Analysis struct {
 	opaqueReason   string
 	untrackedReads []UntrackedRead
 	uses           []UseGroup
-	// catchesUnseenLockErrors is that of [Footprint].
-	catchesUnseenLockErrors bool
 	// schemaObjects holds the OIDs of the relations and functions that were consulted.
 	schemaObjects map[uint32]bool
 
@@ -130,13 +127,9 @@ type analyzer struct {
 	setvalSites          []*site
 	// definingSites lists the sites of the current statement that can define a custom setting.
 	definingSites []*site
-	// skipLockedTarget names a table that can be read with SKIP LOCKED, or is empty.
-	skipLockedTarget string
-	// hasSkipLockedString is true if a string beside dynamic SQL has SKIP LOCKED.
-	hasSkipLockedString bool
-	// setsMessageLevel is true if the code can change messageLevelSetting.
-	setsMessageLevel bool
-	lockErrors       lockErrorFlow
+	// constraintSites have SET CONSTRAINTS.
+	constraintSites []*site
+	lockStateUses   []lockStateUse
 	// callsUnrepeatable is true after a call whose result can differ for equal arguments.
 	callsUnrepeatable bool
 	// usesReservedName is true if a call or a utility statement can name a temporary object of pgland.
@@ -233,15 +226,11 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 	for index, effect := range file.Effects {
 		analyzePart(Origin{PartEffect, index}, effect.SQL)
 	}
-	a.searchUnparsedFunctions()
 	if a.schema.err != nil {
 		return nil, a.schema.err
 	}
-	if a.skipLockedTarget != "" || a.hasSkipLockedString && a.setsMessageLevel {
-		return nil, &proposal.Error{Message: DescribeSkipLocked(cmp.Or(a.skipLockedTarget, "a table"))}
-	}
-	if a.lockErrors.canIgnoreError(a.sites) {
-		return nil, &proposal.Error{Message: ignoredLockErrorMessage}
+	if err := a.verifyLockStateUses(file); err != nil {
+		return nil, err
 	}
 	if a.irreversibleFunction != "" {
 		return nil, &proposal.Error{Message: fmt.Sprintf(
@@ -254,7 +243,6 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		}
 	}
 	a.propagateSiteProperties(origins)
-	a.catchesUnseenLockErrors = a.lockErrors.canIgnoreUnseenError(a.sites)
 	a.resolveSetvalCalls()
 	a.untrackedReads = a.listUntrackedReads()
 	a.indexWrites()

@@ -73,16 +73,15 @@ func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenR
 	c := &completion{
 		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: filterBytes,
 		result: &Footprint{
-			Tables:                  map[uint32]Table{},
-			CatchesUnseenLockErrors: a.catchesUnseenLockErrors,
-			DefinesSettings:         a.definesSettings || a.IsOpaque(),
-			ChangesSettings:         a.changesAnySetting || a.IsOpaque(),
-			Uses:                    a.uses,
-			IsOpaque:                a.IsOpaque(),
-			UntrackedReads:          a.untrackedReads,
-			ChangesMeaning:          a.ChangesMeaning(),
-			CallsLastval:            a.callsLastval,
-			UsesSessionState:        a.usesSessionState || a.IsOpaque(),
+			Tables:           map[uint32]Table{},
+			DefinesSettings:  a.definesSettings || a.IsOpaque(),
+			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
+			Uses:             a.uses,
+			IsOpaque:         a.IsOpaque(),
+			UntrackedReads:   a.untrackedReads,
+			ChangesMeaning:   a.ChangesMeaning(),
+			CallsLastval:     a.callsLastval,
+			UsesSessionState: a.usesSessionState || a.IsOpaque(),
 		},
 	}
 	for _, planned := range a.reads {

@@ -168,16 +168,13 @@ func listTriggerTexts(trigger *triggerDefinition, table *tableDefinition) map[st
 	return texts
 }
 
-// findCallsInText looks for irreversible calls and SKIP LOCKED in the strings from which dynamic
+// findCallsInText looks for irreversible calls in the strings from which dynamic
 // SQL can be built. The rehearsal finds the others, but only if it reaches them.
 func (a *analyzer) findCallsInText(root any, env environment) {
 	syntax.Walk(root, func(node any) bool {
 		if literal, isLiteral := node.(*pg.A_Const); isLiteral {
 			text := literal.GetSval().GetSval()
 			a.recordIrreversibleCall(proposal.FindIrreversibleCall(text), env)
-			a.hasSkipLockedString = a.hasSkipLockedString || proposal.HasSkipLocked(text)
-			a.lockErrors.addText(text, env)
-			a.setsMessageLevel = a.setsMessageLevel || mentionsName(text, messageLevelSetting)
 			a.changesSettings = a.changesSettings || mentionsName(text, "search_path")
 			env.site.readsCurrval = env.site.readsCurrval || mentionsName(text, "currval") || mentionsName(text, "lastval")
 		}

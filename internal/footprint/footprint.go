@@ -77,8 +77,6 @@ type Footprint struct {
 	ChangesSettings bool `json:"changes_settings,omitempty"`
 	// ChangesMeaning is ChangesSettings without the settings that affect no result, such as lock_timeout.
 	ChangesMeaning bool `json:"changes_meaning,omitempty"`
-	// CatchesUnseenLockErrors is true if a handler could continue after a NOWAIT in opaque code.
-	CatchesUnseenLockErrors bool `json:"catches_unseen_lock_errors,omitempty"`
 	// DefinesSettings is true if the file may set a custom setting. That stays
 	// defined in the session, as an empty string, even after a rollback.
 	DefinesSettings bool `json:"defines_settings,omitempty"`

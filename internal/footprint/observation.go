@@ -16,7 +16,6 @@ import (
 	"github.com/pgland/pgland/internal/footprint/filter"
 	"github.com/pgland/pgland/internal/footprint/trace"
 	"github.com/pgland/pgland/internal/proposal/syntax"
-	"github.com/pgland/pgland/model"
 )
 
 // observation is the result of a trace.
@@ -60,10 +59,6 @@ func (a *Analysis) analyzeTrace(ctx context.Context, session Session, written ma
 		if recorded.Labels[query.Label] {
 			o.addQuery(query)
 		}
-	}
-	o.searchLockedViews(recorded.Queries)
-	if o.skipLockedTarget != "" {
-		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: DescribeSkipLocked(o.skipLockedTarget)}
 	}
 	result := &observation{failure: recorded.Failure, untrackedKinds: o.sharedSite.untrackedKinds}
 	if result.failure != "" {
@@ -141,9 +136,6 @@ func (o *observer) addQuery(query *trace.Query) {
 		table := o.findTable(scan.Relation)
 		if table != nil {
 			o.explainedScanCounts[table.OID] += scan.Count
-			if query.SkipsLockedRows && !query.IsInternal {
-				o.skipLockedTarget = table.QualifiedName
-			}
 		} else if !query.IsInternal {
 			o.addSystemScan(query, index)
 		}

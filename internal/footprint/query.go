@@ -53,7 +53,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		accessCount := len(a.accesses)
 		a.addFromItems(query.FromClause, env)
 		fromAccesses := a.accesses[accessCount:]
-		a.recordSkipLocked(query, fromAccesses, env)
+		a.recordWaitPolicies(query, env)
 		sole := getSoleRelation(env.scope, query.FromClause)
 		a.applyCondition(query.WhereClause, env.scope.listColumns(), env)
 		for _, current := range fromAccesses {

@@ -68,9 +68,6 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
 	a.recordFunctionSettings(function)
-	if function.body == nil {
-		a.lockErrors.addFunction(function, env.site)
-	}
 	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
 	case function.body != nil:
@@ -88,10 +85,10 @@ func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg
 }
 
 func (a *analyzer) recordFunctionSettings(function *functionDefinition) {
+	a.recordLockTimeoutClause(function)
 	a.hasFunctionSettings = a.hasFunctionSettings || function.changesContext()
 	for _, name := range function.SettingNames {
 		a.definesSettings = a.definesSettings || strings.Contains(name, ".")
-		a.setsMessageLevel = a.setsMessageLevel || name == messageLevelSetting
 		a.hasValueSettings = a.hasValueSettings || name != "search_path"
 	}
 }
@@ -153,7 +150,6 @@ func (a *analyzer) analyzeFunction(function *functionDefinition, arguments []*pg
 			a.readExpression(parameter.GetFunctionParameter().Defexpr, inner)
 		}
 		inner.site.changesContext = function.changesContext()
-		a.lockErrors.addFunction(function, inner.site)
 		if !function.isTemporary {
 			inner.location.FunctionOID = function.OID
 		}
@@ -198,7 +194,6 @@ func (a *analyzer) analyzeDoBlock(block *pg.DoStmt, env environment) {
 // analyzeProcedure analyzes every statement of body, whether it runs or not.
 // env.scope must be a new top level.
 func (a *analyzer) analyzeProcedure(body *syntax.Procedure, parameters map[string]*pg.Node, env environment) {
-	a.lockErrors.addHandlers(body.ErrorHandling, env.site)
 	if body.HasExceptionHandler {
 		env.site.catchesErrors, a.catchesErrors, a.usesSessionState = true, true, true
 	}

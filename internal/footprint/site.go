@@ -155,7 +155,7 @@ func (a *analyzer) propagateSiteProperties(origins []Origin) {
 // propagateErrorHandlers completes catchesErrors. SET CONSTRAINTS runs the checks and triggers that any earlier statement has deferred.
 func (a *analyzer) propagateErrorHandlers() {
 	propagateFlag(a.sites, func(current *site) *bool { return &current.catchesErrors })
-	if !slices.ContainsFunc(a.lockErrors.constraintSites, func(current *site) bool { return current.catchesErrors }) {
+	if !slices.ContainsFunc(a.constraintSites, func(current *site) bool { return current.catchesErrors }) {
 		return
 	}
 	for _, current := range a.accesses {

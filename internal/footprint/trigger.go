@@ -37,7 +37,6 @@ func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure 
 		return nil
 	}
 	a.recordFunctionSettings(function)
-	a.lockErrors.canFailAnywhere = a.lockErrors.canFailAnywhere || slices.Contains(function.SettingNames, lockTimeoutSetting)
 	if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
 		return modelCompiledTrigger(trigger)
 	}

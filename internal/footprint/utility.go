@@ -57,7 +57,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		a.analyzeStatement(node.Query, env).markAll(env)
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
-		a.lockErrors.constraintSites = append(a.lockErrors.constraintSites, env.site)
+		a.constraintSites = append(a.constraintSites, env.site)
 	case *pg.DropStmt:
 		env.site.addTemporaryWrite(anyName)
 		env.site.sessionUse.IsBarrier = env.site.sessionUse.IsBarrier || len(a.schema.temporaryFunctions)+len(a.schema.temporaryViews) > 0
@@ -67,7 +67,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		env.site.addTemporaryWrite(anyName)
 	case *pg.LockStmt:
 		if node.Nowait {
-			a.lockErrors.addNoWait(env)
+			a.recordLockStateUse("NOWAIT", env)
 		}
 	case *pg.VariableShowStmt:
 		a.readsSettings = true
@@ -99,8 +99,9 @@ func (a *analyzer) recordSetting(name string, env environment) {
 	prefix, _, isCustom := strings.Cut(name, ".")
 	a.usesSessionState = true
 	a.changesAnySetting = true
-	a.lockErrors.canFailAnywhere = a.lockErrors.canFailAnywhere || name == lockTimeoutSetting
-	a.setsMessageLevel = a.setsMessageLevel || name == "" || name == messageLevelSetting
+	if name == LockTimeoutSetting {
+		a.recordLockStateUse(name, env)
+	}
 	env.site.sessionUse.IsBarrier = true
 	a.definesSettings = a.definesSettings || name == "" || isCustom
 	if name == "" || isCustom {

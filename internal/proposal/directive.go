@@ -23,11 +23,15 @@ const (
 	directiveTarget    = "target"
 	directiveReverts   = "reverts"
 	directiveAccept    = "accept"
+
+	directiveLockIndependent = "lock-independent"
+	// LockIndependentDirective is the line that sets [File.IsLockIndependent].
+	LockIndependentDirective = "-- pgland:" + directiveLockIndependent
 )
 
 var directiveNames = []string{
 	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
-	directiveReverts, directiveAccept,
+	directiveReverts, directiveAccept, directiveLockIndependent,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.
@@ -119,6 +123,14 @@ func (p *fileParser) setTitle(found directive) error {
 		return newError(found.line, "pgland:title needs 1 to %d characters and no control character", MaxTitleLength)
 	}
 	p.file.Title = title
+	return nil
+}
+
+func (p *fileParser) setLockIndependent(found directive) error {
+	if found.argument != "" {
+		return newError(found.line, "pgland:%s takes no argument, found %.80q", found.name, found.argument)
+	}
+	p.file.IsLockIndependent = true
 	return nil
 }
 

@@ -174,6 +174,8 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.setDrift(found)
 		case directiveOverwrite:
 			err = p.addOverwrite(found)
+		case directiveLockIndependent:
+			err = p.setLockIndependent(found)
 		case directiveBatch:
 			err = p.setBatch(found)
 		case directiveTarget:

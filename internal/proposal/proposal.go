@@ -65,6 +65,8 @@ type File struct {
 	SelectsIsolationLevel bool
 	// RevertsID is the landed proposal that the file undoes, or empty.
 	RevertsID string
+	// IsLockIndependent is true if the author asserts that no use of SKIP LOCKED, NOWAIT or lock_timeout changes the result.
+	IsLockIndependent bool
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.

@@ -179,23 +179,6 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 	return string(text), commitLine
 }
 
-// HasSkipLocked reports whether sql, which can be a part of a statement, has a locking clause with SKIP LOCKED.
-func HasSkipLocked(sql string) bool {
-	if !strings.Contains(strings.ToLower(sql), "locked") {
-		return false
-	}
-	tokens, err := syntax.Scan(sql)
-	if err != nil { // The part begins or ends inside a literal or a quoted name.
-		tokens, _ = syntax.Scan(strings.NewReplacer(`'`, " ", `"`, " ").Replace(sql))
-	}
-	for index := range tokens {
-		if policy := findWaitPolicy(tokens[index:]); len(policy) > 0 && policy[0].Token == pg.Token_SKIP {
-			return true
-		}
-	}
-	return false
-}
-
 // findWaitPolicy returns the tokens SKIP LOCKED or NOWAIT of the locking clause that begins tokens.
 func findWaitPolicy(tokens []*syntax.Token) []*syntax.Token {
 	index := 0

@@ -178,6 +178,9 @@ func (d *Division) FormatPart(keyRange KeyRange) (string, error) {
 		fmt.Fprintf(&source, "-- pgland:overwrite %s\n", strings.Join(names, "."))
 	}
 	source.WriteString("-- pgland:change\n")
+	if part.IsLockIndependent {
+		source.WriteString(proposal.LockIndependentDirective + "\n")
+	}
 	if part.SelectsIsolationLevel {
 		source.WriteString("SET TRANSACTION ISOLATION LEVEL READ COMMITTED;\n")
 	}

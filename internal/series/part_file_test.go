@@ -15,6 +15,7 @@ func TestPartKeepsTheLocksAndTheIsolationLevelOfItsFile(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE "Rates" (id int PRIMARY KEY)`)
 	division, err := bindSource(t, connectRunner(t, database).GetConnection(), batchAccounts+`SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+		-- pgland:lock-independent
 		LOCK ONLY public."Rates" IN SHARE MODE; LOCK accounts; UPDATE accounts SET balance = balance + 1`)
 	require.NoError(t, err)
 	source, err := division.FormatPart(series.KeyRange{IsLast: true})
@@ -22,6 +23,7 @@ func TestPartKeepsTheLocksAndTheIsolationLevelOfItsFile(t *testing.T) {
 	part, err := proposal.Parse([]byte(source))
 	require.NoError(t, err)
 	assert.True(t, part.SelectsIsolationLevel)
+	assert.True(t, part.IsLockIndependent)
 	assert.Equal(t, []proposal.TableLock{
 		{Schema: "public", Table: "Rates", Mode: "SHARE"}, {Table: "accounts", IncludesChildren: true, Mode: "ACCESS EXCLUSIVE"},
 	}, part.TableLocks)

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pgland/pgland/internal/proposal"
 )
 
 type planReport struct {
@@ -156,8 +155,6 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
-	reader.query.LocksRows = strings.Contains(text, `"LockRows"`)
-	reader.query.SkipsLockedRows = reader.query.LocksRows && proposal.HasSkipLocked(report.SQL)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
 	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""
 	reader.query.IsInternal = isInternalCall(strings.Replace(callStack, report.SQL, "", 1))

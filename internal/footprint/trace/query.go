@@ -13,12 +13,9 @@ type Query struct {
 	// IsInternal is true for a statement of one of pgland's own functions.
 	IsInternal bool
 	// IsCopy is true for a statement that starts with [CopyPrefix].
-	IsCopy bool
-	// LocksRows is true if the statement has a locking clause, and SkipsLockedRows if its text also has SKIP LOCKED.
-	LocksRows       bool
-	SkipsLockedRows bool
-	Scans           []*Scan
-	Conditions      []*Condition
+	IsCopy     bool
+	Scans      []*Scan
+	Conditions []*Condition
 	// References lists the columns that are read outside Conditions and LockedReferences.
 	References []Reference
 	// LockedReferences lists those that a scan with IsLocked reads from the locked version of each row.

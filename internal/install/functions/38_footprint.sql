@@ -90,31 +90,6 @@ EXCEPTION WHEN undefined_file THEN
   RETURN false;
 END $$;
 
--- Turns on or off the messages in which PostgreSQL sends the client each rewritten query as a node tree, with
--- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs only FATAL meanwhile.
-CREATE OR REPLACE FUNCTION pgland.set_plan_dumps(secret text, is_enabled boolean) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET auto_explain.log_min_duration = -1 AS $$
-DECLARE
-  new_values text := set_config('debug_print_rewritten', 'off', true);
-BEGIN
-  PERFORM pgland.require_secret(secret);
-  -- NULL restores the default. A trace that is still running needs the level that set_tracing has set.
-  new_values := set_config('log_min_messages', CASE WHEN is_enabled THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
-    || set_config('client_min_messages', CASE WHEN is_enabled THEN 'log' END, true)
-    || set_config('debug_pretty_print', CASE WHEN is_enabled THEN 'off' END, true)
-    || set_config('debug_print_rewritten', is_enabled::text, true);
-END $$;
-
--- Returns the name of a view that the transaction has locked, and whose node tree contains field, or ''.
-CREATE OR REPLACE FUNCTION pgland.find_used_view(field text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN (
-    WITH rules AS MATERIALIZED (
-      SELECT ev_class, ev_action FROM pg_rewrite
-      WHERE ev_type = '1' AND ev_class = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384)))
-    SELECT coalesce(min(ev_class::regclass::text), '') FROM rules WHERE strpos(ev_action::text, field) > 0);
-END $$;
-
 -- Starts a subtransaction, whose number PostgreSQL reveals only in a debug message.
 CREATE OR REPLACE FUNCTION pgland.report_subtransaction() RETURNS void LANGUAGE plpgsql SET client_min_messages = debug5 AS $$
 BEGIN

@@ -59,7 +59,6 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 		p.HasReturn = p.HasReturn || object["lineno"] != nil // The parser adds one without a line at the end.
 	case "PLpgSQL_exception_block":
 		p.HasExceptionHandler = true
-		p.ErrorHandling = p.ErrorHandling.addBlock(getField[[]any](object, "exc_list"))
 	}
 }
 

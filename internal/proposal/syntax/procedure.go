@@ -34,7 +34,6 @@ type Procedure struct {
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
-	ErrorHandling       ErrorHandling
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
 	HasLoop   bool
