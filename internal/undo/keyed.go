@@ -206,7 +206,7 @@ func (r changeTable) formatUndoChange(column string) string {
 func (r changeTable) formatChangedColumnQuery(landingClock clockRange) string {
 	var rows []string
 	for _, column := range r.changedColumns {
-		// With NULL, the value must be the original one.
+		// With NULL, the value must be the original one, and the undo must not have replaced a later write.
 		cancels := "NULL::boolean"
 		if r.isTime(column) {
 			cancels = "nullif(" + r.formatClockTest(column, "{new}", landingClock) + ", false)"
@@ -223,7 +223,7 @@ func (r changeTable) formatChangedColumnQuery(landingClock clockRange) string {
     WHEN is_current_time THEN NULL
     WHEN u.operation IN ('delete', 'trigger delete') AND s.has_after AND original <> after THEN concat('was ', original, ', and is reinserted as ', after)
     WHEN (s.has_before AND s.has_after OR u.operation = 'update' AND NOT s.has_before) IS NOT TRUE THEN NULL
-    WHEN coalesce(cancels, s.has_before AND original <> landed AND original = after) THEN NULL
+    WHEN coalesce(cancels, s.has_before AND original <> landed AND original = after AND before IN (landed, after)) THEN NULL
     WHEN original <> landed THEN concat('changed from ', original, ' to ', landed, ' in the landing, and ',
       CASE WHEN before = after THEN 'does not change' ELSE concat('from ', before, ' to ', after) END, ' in the undo')
     WHEN before <> after THEN ` + undoOnlyProblem + ` END

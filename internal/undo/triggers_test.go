@@ -52,6 +52,8 @@ func TestUndoLeavesTheValuesOfTriggersToThem(t *testing.T) {
 		"a time under a derived flag": buildBidCase(`INSERT`,
 			`UPDATE auctions SET first_bid_at = now() WHERE NOT has_bids; UPDATE auctions SET has_bids = first_bid_at IS NOT NULL`,
 			undoCase{later: laterBid, acceptLines: `-- pgland:accept public.auctions."has_bids"`, query: `SELECT count(first_bid_at)::text FROM auctions`, expected: "1"}),
+		"a flag that a customer has replaced": buildBidCase(allEvents, `UPDATE auctions SET has_bids = (TG_OP = 'INSERT')`,
+			undoCase{later: `UPDATE auctions SET has_bids = NULL`, expected: `column "has_bids"`}),
 		"a time that is not the clock": buildBidCase(`INSERT`, `UPDATE auctions SET first_bid_at = now() + '30 days'`, undoCase{expected: `column "first_bid_at"`}),
 		"a row that a cascade deletes": buildBidCase(`INSERT`, addSummary, undoCase{query: `SELECT count(*)::text FROM summaries`, expected: "0"}),
 		"the same after the proposal updated it": buildBidCase(`INSERT`, addSummary,
