@@ -51,3 +51,25 @@ Before each statement the sequences are set to the session's positions. Keys are
 
 An ORM that returns a time needs one flag. A dry run needs its own branch or `--omit`. An insert without `RETURNING` before one with it,
 on the same sequence, is rejected: the spare keys that kept their order would differ from the session's.
+
+## Measured
+
+PostgreSQL 18, on three cores of a busy machine.
+
+`go test ./internal/recording -run RandomPrograms -recording.seed 10000 -recording.cases 2000`, divided among five processes, took 44 minutes.
+It compares each landing with the same client program on a database without pgland. One template in seven is deliberately hard to replay.
+
+| Outcome | Cases |
+| --- | --- |
+| Wrong result | 0 |
+| Landed | 1,185 |
+| Refused with `stale_read`, each with a changed response | 244 |
+| Rejected by `propose`, with a changed response | 171 |
+| Rejected by `propose`, although no response had changed | 400 |
+
+Of those 400 false refusals, 228 had a rolled-back write, 58 differed in the replay, 55 drew a key before a returned one, 37 used `currval`,
+and 22 replaced an unasserted column. The replay also found a difference that no rule had foreseen: a deferred trigger sees a `SET` between a
+transaction's last statement and its `COMMIT`, and the file lacks that setting. Such a session is rejected.
+
+At 200 customer transactions a second, psql, psycopg 3.1, Django 3.2 and Knex each landed a change, with the one or two `--unasserted` flags that their refusals named.
+`branch create` took 0.74 to 0.77 s. An update of 300,000 rows took 5.2 s to record and 5.2 s to propose. The previous design was not timed.
