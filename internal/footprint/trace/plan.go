@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
 )
 
 type planReport struct {
