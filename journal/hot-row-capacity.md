@@ -40,6 +40,19 @@ The last variant would need a trigger on every parent, and a catalog write in ea
 The costs are one more function call in each `UPDATE`, whose CPU time I did not measure, and one more lock in each `DROP TABLE`. The row still lacks a quarter of plain PostgreSQL's rate, probably
 for `pass_gate`, which must run at the commit.
 
+### On 32 cores
+
+`pgland-bench scorecard --parts capacity,hot-row --rate 36000 --deadline 12s` adds overlapping reports of 5 s. "After" has the statement trigger and the single wait below, but not yet the corrected usual state. The runs alternated.
+
+| | Before | After |
+| --- | --- | --- |
+| Hot row's saturated writes/s (pgland not installed: 2,867 to 4,641) | 2,913, 2,860, 3,275 | 4,282, 4,244, 3,358 |
+| All saturated writes/s (not installed: 58,638 to 62,162) | 57,461, 62,144, 55,426 | 52,880, 55,692, 57,984 |
+| Hot row's p99.9 with proposals, ms (5 to 21 in the 5 s before) | **927, 1,055, 1,129** | **844, 930, 673** |
+
+The first line scatters too much to prove a gain, and the second may show the added call's cost. **P5 is still missed.** In all six runs the row fell behind 15 to 19 s after the load began. No period without proposals
+covered that time, so the proposals' share is not known.
+
 ## Waits
 
 Each transaction of a landing, including its warm-up and its dry run, waited up to a second for the row queues to reach their usual length ([bug-hot-row-backlog.md](bug-hot-row-backlog.md)). Long transactions also waited for old writers.

@@ -8,7 +8,7 @@ On 32 cores, `pgland-bench large-change --rows 2000000 --rate 42000 --steps live
 
 **The load had changed.** The benchmark of c0a533a has no overlapping reports of 5 s. Their snapshots keep the hot row's versions, and `heap_hot_search_buffer` led a profile of the primary's backends. With pgland not
 installed, the row then sustains about 3,350 writes/s on that machine, and this load asks for 3,500. Before the landing its p99.9 was 376 and 515 ms. In six runs of six it fell to 1,800 to 2,600 writes/s about 30 s after
-the load began, also while staging had nearly stopped. An automatic `ANALYZE` is the likely cause.
+the load began, also while staging had nearly stopped. Smaller dips recurred while no job existed. I did not find their cause.
 
 ### The usual state
 
