@@ -18,6 +18,8 @@ type change struct {
 	// columns are those that the proposal itself changed, and triggerColumns those that only triggers changed. None is generated.
 	columns        []string
 	triggerColumns []string
+	// sharedColumns are those of columns that a trigger updated too, except for times.
+	sharedColumns []string
 	// isFromTrigger is true if a trigger inserted or deleted the row.
 	isFromTrigger bool
 	// firstOwnVersion is the row before the proposal's first own write to it.
@@ -176,6 +178,7 @@ func (c *change) setColumns(chain []rowlog.Write, isOwn, isFromTrigger map[strin
 	case c.original != nil && c.landed != nil:
 		// If a statement cancelled a trigger's write, the undo must cancel that trigger's next one.
 		c.columns = filterColumns(stored, func(column string) bool { return isOwn[column] && (isFromTrigger[column] || c.hasNetChange(column)) })
+		c.sharedColumns = filterColumns(c.columns, func(column string) bool { return isFromTrigger[column] && !c.table.isTime(column) })
 		c.setTriggerColumns(filterColumns(stored, c.hasNetChange))
 	case c.original == nil && chain[0].IsFromTrigger:
 		c.isFromTrigger = true

@@ -58,12 +58,13 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change) *ending {
 		}
 		e.addQueries(columnCheckName, t.formatSignatureQuery())
 		e.addQueries(conversionCheckName, t.formatConversionQuery(tableChanges))
+		e.addQueries(proposal.TriggerCheckName, t.listSharedColumnQueries(tableChanges)...)
 		if len(t.Key) == 0 {
 			e.addQueries(valueCheckName, f.buildKeylessValueQuery(t, tableChanges))
 			e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
 		} else {
 			rows := f.writeChangeTable(t, tableChanges)
-			e.addQueries(valueCheckName, rows.formatValueQuery(), rows.formatReusedKeyQuery())
+			e.addQueries(valueCheckName, rows.formatValueQuery(), rows.formatReusedKeyQuery(), f.buildReattachedRowQuery(t, changesByTable))
 			e.addQueries(proposal.TriggerCheckName, rows.formatCancellationQuery(f.landingClock))
 			if hasTriggers(tables) {
 				e.corrections = append(e.corrections, rows.formatCorrection())

@@ -177,7 +177,7 @@ func (r changeTable) formatCancellationQuery(landingClock clockRange) string {
 	// A trigger or a cascade can delete a row of a trigger to which a customer has written since.
 	var compared []string
 	if slices.ContainsFunc(r.changes, func(c *change) bool { return c.isFromTrigger }) {
-		compared = filterColumns(r.changedColumns, func(column string) bool { return !r.isTime(column) })
+		compared = r.changedColumns
 	}
 	rowQuery := fmt.Sprintf(`SELECT NULL, CASE
     WHEN u.operation = 'trigger insert' AND NOT s.has_before THEN 'was inserted by a trigger, and the undo does not delete it'
@@ -209,7 +209,7 @@ func (r changeTable) formatChangedColumnQuery(landingClock clockRange) string {
 		// With NULL, the value must be the original one, and the undo must not have replaced a later write.
 		cancels := "NULL::boolean"
 		if r.isTime(column) {
-			cancels = "nullif(" + r.formatClockTest(column, "{new}", landingClock) + ", false)"
+			cancels = "nullif(" + r.formatClockTest(column, "{new}", landingClock) + " AND b.{column} IS NOT DISTINCT FROM a.{column}, false)"
 		} else if r.isNumber(column) {
 			cancels = fmt.Sprintf("%s - %s = %s - %s", formatNumber("{new}"), formatNumber("{old}"), formatNumber("b.{column}"), formatNumber("a.{column}"))
 		}

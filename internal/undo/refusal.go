@@ -29,6 +29,8 @@ func ExplainRefusal(refusal *model.Refusal, result *model.Result) {
 		refusal.Line = 0
 		refusal.Hint = "Add a statement that changes or deletes the conflicting row before the file's own. " +
 			"To revert only the other rows, delete the data lines of this one from the file."
+	case refusal.Reason == model.ReasonCheckFailed && strings.Contains(refusal.Hint, "-- pgland:target "):
+		refusal.Hint = "The landing did not write that table, so these writes cancel nothing and can repeat an earlier credit or count. " + refusal.Hint
 	case refusal.Reason == model.ReasonCheckFailed && result != nil:
 		index := slices.IndexFunc(result.Checks, func(check model.CheckResult) bool { return !check.Passed })
 		if index >= 0 {

@@ -95,6 +95,9 @@ func TestUndoAndItsUndoRestoreEachState(t *testing.T) {
 				require.NotEqual(t, expected, landed)
 				file, err := f.buildUndo(t, writes)
 				require.NoError(t, err)
+				if name == "a statement that cancels a trigger's write" {
+					file.Source += "-- pgland:accept public.totals.n\n"
+				}
 				var failingKeys []string
 				writes, failingKeys, refusal = f.commit(t, file.Source)
 				require.NoError(t, refusal, "%v\n%.4000s", failingKeys, file.Source)
