@@ -43,7 +43,7 @@ func buildRelease(t *testing.T, releaseCommit string) (executable string) {
 
 func TestUpgradeOfARunningRelease(t *testing.T) {
 	t.Parallel()
-	for _, releaseCommit := range []string{savedReleaseCommit, "3f4b5f6"} {
+	for _, releaseCommit := range []string{savedReleaseCommit, "3f4b5f6", "154f3cf"} {
 		t.Run(releaseCommit, func(t *testing.T) {
 			t.Parallel()
 			upgradeRunningRelease(t, releaseCommit)
@@ -86,7 +86,11 @@ func upgradeRunningRelease(t *testing.T, releaseCommit string) {
 	if expectedRows != "" {
 		require.Equal(t, expectedRows, u.readStoredRows(state))
 		_, err := u.api.GetUndo(u.ctx, state.Proposals["delivered"].ID)
-		require.ErrorContains(t, err, "an earlier release stored its rows of table public.accounts")
+		if releaseCommit == "154f3cf" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "an earlier release stored its rows of table public.accounts")
+		}
 	}
 }
 

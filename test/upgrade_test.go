@@ -149,6 +149,20 @@ func (u *upgrade) installUnderTraffic() {
 	require.Equal(u.t, writeCounts[0]+writeCounts[1], u.queryInteger(`SELECT count(*) FROM totals`))
 }
 
+// landRehearsedConstant lands the proposal that sets the balance of account 2, which nobody has written. Only the
+// age of the row proves that, so it is refused if its release stored no transaction ID with the submission.
+func (u *upgrade) landRehearsedConstant(id string) {
+	hasTransactionID := u.queryInteger(`SELECT count(oldest_running_xid) FROM pgland.proposals WHERE id = $1`, id) > 0
+	finished := u.landByID(id)
+	if hasTransactionID {
+		require.Nil(u.t, finished.Verdict.Refusal)
+		return
+	}
+	require.Equal(u.t, model.ReasonOverwrite, finished.Reason)
+	require.Contains(u.t, finished.Verdict.Refusal.Message, "an earlier release of pgland rehearsed it, so submit it again")
+	u.execute(`UPDATE accounts SET balance = 200 WHERE id = 2 AND balance = 100`)
+}
+
 func (u *upgrade) verifyUpgrade(state releaseState) {
 	t := u.t
 	assert.NotContains(t, u.dumpOwnTables(), privateValue)
@@ -163,9 +177,10 @@ func (u *upgrade) verifyUpgrade(state releaseState) {
 		actual.Deadline = state.Proposals[title].Deadline // The saved one has passed.
 		assert.JSONEq(t, encodeJSON(t, state.Proposals[title]), encodeJSON(t, actual), title)
 	}
+	u.landRehearsedConstant(state.Proposals["rehearsed"].ID)
 	// The overwrite rule and the drift limit still refer to what the author saw.
 	for title, expected := range map[string]model.Reason{
-		"queued": "", "rehearsing": "", "rehearsed": "", "landing": "",
+		"queued": "", "rehearsing": "", "landing": "",
 		"overwrites": model.ReasonOverwrite, "drifts": model.ReasonDrift, "drift none": model.ReasonDrift,
 	} {
 		assert.Equal(t, expected, u.landByID(state.Proposals[title].ID).Reason, title)

@@ -278,7 +278,7 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
-		a.analyzeStatement(statement, env).markAll(environment{})
+		a.analyzeStatement(statement, env).markAll()
 	}
 }
 
@@ -298,7 +298,7 @@ func (a *analyzer) analyzeStatement(statement *pg.Node, env environment) *relati
 		output := a.analyzeSelect(node, env)
 		if node.IntoClause != nil {
 			a.analyzeEventTriggers(env)
-			output.markAll(environment{})
+			output.markAll()
 			a.declareTemporaryTable(node.IntoClause, output, false, env)
 			return newOpenRelation()
 		}

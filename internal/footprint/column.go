@@ -46,7 +46,7 @@ type column struct {
 }
 
 // mark records that the column's value matters.
-func (c *column) mark(env environment) {
+func (c *column) mark() {
 	if c.isMarked {
 		return
 	}
@@ -54,7 +54,7 @@ func (c *column) mark(env environment) {
 		c.access.columns = addNames(c.access.columns, c.attribute.Name)
 	}
 	for _, input := range c.inputs {
-		if input.mark(environment{}); c.versionName != "" {
+		if input.mark(); c.versionName != "" {
 			input.markVersion()
 		}
 	}

@@ -181,7 +181,7 @@ func (a *analyzer) addReferentialAction(constraint foreignKey, cause *write, env
 	shared.cascade.columns, shared.cascade.conjuncts = constraint.Columns, conjuncts
 	for index, name := range constraint.Columns {
 		source := &column{access: parent, attribute: parent.table.Attributes[constraint.ReferencedColumns[index]]}
-		source.mark(inner)
+		source.mark()
 		shared.cascade.conjuncts = append(shared.cascade.conjuncts, newJoinTerm(child.Attributes[name], source))
 	}
 	if action == actionNone || action == actionRestrict {

@@ -116,7 +116,7 @@ func (a *analyzer) openCreatedRelation(name *pg.RangeVar, isTarget bool, env env
 			return nil
 		case view != nil:
 			opened := a.openView(name.Relname, relationDefinition{viewQuery: view.Query}, isTarget, env)
-			opened.renameColumns(view.Aliases, env)
+			opened.renameColumns(view.Aliases)
 			return opened
 		}
 	}
@@ -142,26 +142,6 @@ func (a *analyzer) findBackupKey(name *pg.RangeVar) string {
 		}
 	}
 	return ""
-}
-
-// createsBackup reports whether into, which may be nil, is a permanent table. Nobody decides
-// anything from the read that fills a backup, so it exempts no write from the overwrite rule.
-func createsBackup(into *pg.IntoClause) bool { return into != nil && !hasTemporaryName(into.Rel) }
-
-// fillsBackup reports whether statement inserts into a permanent table that the file
-// creates, even if it already exists, or copies whole rows into any permanent table.
-func (a *analyzer) fillsBackup(statement *pg.InsertStmt) bool {
-	name := statement.Relation
-	if a.isTemporaryTable(name) {
-		return false
-	}
-	return a.schema.backupNames[name.Relname] || slices.ContainsFunc(statement.SelectStmt.GetSelectStmt().GetTargetList(), func(target *pg.Node) bool {
-		return isStar(target.GetResTarget().GetVal())
-	})
-}
-
-func (a *analyzer) isTemporaryTable(name *pg.RangeVar) bool {
-	return name.Schemaname == temporarySchema || name.Schemaname == "" && a.temporaryTables[name.Relname] != nil
 }
 
 func hasTemporaryName(name *pg.RangeVar) bool {

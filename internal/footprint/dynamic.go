@@ -30,7 +30,7 @@ func (a *analyzer) analyzeDynamicSQL(expression *pg.Node, env environment) bool 
 	env.scope = &scope{commonTables: env.scope.commonTables}
 	env.depth++
 	for _, statement := range statements {
-		a.analyzeStatement(statement.Node, env).markAll(environment{})
+		a.analyzeStatement(statement.Node, env).markAll()
 	}
 	return true
 }

@@ -22,14 +22,14 @@ func (a *analyzer) readExpression(root any, env environment) {
 		a.readsUser = a.readsUser || isUserNode(node)
 		switch node := node.(type) {
 		case *pg.ColumnRef:
-			a.resolveColumn(node, env).mark(env)
+			a.resolveColumn(node, env).mark()
 			return false
 		case *pg.SubLink:
 			a.readExpression(node.Testexpr, env)
 			a.analyzeSubLink(node, env)
 			return false
 		case *pg.SelectStmt: // inside JSON_ARRAY
-			a.analyzeSelect(node, env).markAll(env)
+			a.analyzeSelect(node, env).markAll()
 			return false
 		case *pg.FuncCall:
 			_, name := syntax.SplitName(node.Funcname)
@@ -69,7 +69,7 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
 	a.subLinkOutputs[link] = output
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
-		output.markAll(env)
+		output.markAll()
 	}
 	return output, inner
 }

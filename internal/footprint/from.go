@@ -35,11 +35,11 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, lateral *scope, env environmen
 		if !node.Lateral {
 			inner.scope = env.scope.parent
 		}
-		return newItemScope(a.analyzeStatement(node.Subquery, inner).applyAlias(node.Alias, env))
+		return newItemScope(a.analyzeStatement(node.Subquery, inner).applyAlias(node.Alias))
 	case *pg.RangeTableSample:
 		a.readExpression(slices.Concat(node.Args, []*pg.Node{node.Repeatable}), inner)
 		sampled := a.analyzeFromItem(node.Relation, lateral, env)
-		sampled.output.markAll(environment{}) // An update moves a row into or out of the sample.
+		sampled.output.markAll() // An update moves a row into or out of the sample.
 		return sampled
 	case *pg.RangeFunction:
 		a.readExpression(node.Functions, inner)
@@ -51,12 +51,12 @@ func (a *analyzer) analyzeFromItem(item *pg.Node, lateral *scope, env environmen
 			output.hasUnknownWidth = false
 			output.columns = []*column{{name: cmp.Or(node.Alias.GetAliasname(), output.name), literals: literals}}
 		}
-		return newItemScope(output.applyAlias(node.Alias, env))
+		return newItemScope(output.applyAlias(node.Alias))
 	default: // XMLTABLE and JSON_TABLE
 		a.readExpression(node, inner)
 		output := newOpenRelation()
 		if aliased, ok := node.(interface{ GetAlias() *pg.Alias }); ok {
-			output.applyAlias(aliased.GetAlias(), env)
+			output.applyAlias(aliased.GetAlias())
 		}
 		return newItemScope(output)
 	}
@@ -97,7 +97,7 @@ func (a *analyzer) analyzeJoin(join *pg.JoinExpr, lateral *scope, env environmen
 		current.isPushable = false
 	}
 	if join.Alias != nil {
-		return newItemScope(joined.output.copyRelation().applyAlias(join.Alias, env))
+		return newItemScope(joined.output.copyRelation().applyAlias(join.Alias))
 	}
 	return joined
 }
@@ -107,7 +107,7 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 	output := &env.scope.output
 	names := syntax.GetNames(join.UsingClause)
 	if join.IsNatural && output.isOpen() {
-		output.markAll(environment{})
+		output.markAll()
 		*output = *newOpenRelation()
 		return
 	}
@@ -120,7 +120,7 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 	for _, name := range names {
 		leftColumn, rightColumn := left.output.getColumn(name), right.output.getColumn(name)
 		result := deriveColumn(name, leftColumn, rightColumn)
-		result.mark(env)
+		result.mark()
 		for _, pair := range [][2]*column{{leftColumn, rightColumn}, {rightColumn, leftColumn}} {
 			if target := pair[0]; target.isPushable && slices.Contains(restricted, target) {
 				target.access.conjuncts = append(target.access.conjuncts, newJoinTerm(target.attribute, pair[1]))
@@ -156,7 +156,7 @@ func (a *analyzer) openRelation(name *pg.RangeVar, env environment) *relation {
 	}
 	opened.name = name.Relname
 	a.columnCount += len(opened.columns)
-	return opened.applyAlias(name.Alias, env)
+	return opened.applyAlias(name.Alias)
 }
 
 func (a *analyzer) openImage(reference proposal.ImageReference, env environment) *relation {

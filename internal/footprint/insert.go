@@ -13,7 +13,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	source := &relation{}
 	if statement.SelectStmt != nil {
 		source = a.analyzeStatement(statement.SelectStmt, env)
-		source.markAll(env)
+		source.markAll()
 	}
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))

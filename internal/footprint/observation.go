@@ -180,7 +180,7 @@ func (o *observer) openScan(scan *trace.Scan, table *tableDefinition, query *tra
 	current.readsVersion = scan.HasAllColumns && !scan.IsTarget || scan.IsTarget && slices.ContainsFunc(query.FunctionNames, o.canWrite)
 	opened := newTableRelation(current)
 	if scan.HasAllColumns || query.HasHiddenReferences {
-		opened.markAll(env)
+		opened.markAll()
 	}
 	index := table.Indexes[scan.IndexName]
 	current.columns = addNames(current.columns, index.Columns...)
@@ -203,7 +203,7 @@ func (o *observer) completeScan(scan *trace.Scan, opened *relation, query *trace
 	current.selectingColumns = current.columns
 	markReferences(query.LockedReferences, []*relation{opened})
 	if scan.IsTarget && current.table.hasBeforeTrigger() { // It can read a row and skip its write.
-		opened.markAll(environment{})
+		opened.markAll()
 	} else if scan.IsCurrentOf { // The cursor's own scan has selected the row, which is then written.
 		current.conjuncts = []*term{combineTerms(filter.OperatorOr)}
 	}
@@ -217,7 +217,7 @@ func markReferences(references []trace.Reference, scanned []*relation) {
 			switch {
 			case reference.Alias != "" && reference.Alias != opened.name:
 			case opened.findColumn(reference.Name) != nil || getVersionName(reference.Name) != "" || reference.Name == "*":
-				opened.getColumn(reference.Name).mark(environment{})
+				opened.getColumn(reference.Name).mark()
 			}
 		}
 	}

@@ -22,10 +22,10 @@ func (a *analyzer) enterLevel(with *pg.WithClause, env environment) environment 
 		definition := node.GetCommonTableExpr()
 		// A CTE can be referenced twice, so one reference's conditions do not restrict it.
 		output := a.analyzeStatement(definition.Ctequery, env).copyRelation().disablePushdown()
-		output.renameColumns(definition.Aliascolnames, env)
+		output.renameColumns(definition.Aliascolnames)
 		output.base = nil
 		if with.Recursive {
-			output.markAll(environment{})
+			output.markAll()
 		} else {
 			tables[definition.Ctename] = output
 		}
@@ -78,15 +78,15 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 	isReduced := isLimited || len(query.DistinctClause) > 0 || len(query.GroupClause) > 0 || query.HavingClause != nil ||
 		syntax.Contains(slices.Concat(query.TargetList, query.SortClause), isNodeOf[*pg.WindowDef])
 	if isReduced { // These clauses can refer to output columns.
-		output.markAll(environment{})
+		output.markAll()
 		output.disablePushdown().base = nil
 	}
 	for _, order := range query.SortClause {
 		key := order.GetSortBy().GetNode()
 		if output.isOpen() || len(query.FromClause) == 0 {
-			output.markAll(environment{})
+			output.markAll()
 		}
-		output.markSelected(env, func(index int, name string) bool {
+		output.markSelected(func(index int, name string) bool {
 			return name == getOutputName(key) || int32(index+1) == key.GetAConst().GetIval().GetIval()
 		})
 	}
@@ -120,8 +120,8 @@ func getSoleRelation(level *scope, items []*pg.Node) *access {
 
 func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *relation {
 	left, right := a.analyzeSelect(query.Larg, env), a.analyzeSelect(query.Rarg, env)
-	left.markAll(environment{})
-	right.markAll(environment{})
+	left.markAll()
+	right.markAll()
 	output := &relation{hasUnknownWidth: left.hasUnknownWidth}
 	for _, current := range left.columns {
 		output.columns = append(output.columns, &column{name: current.name})
@@ -134,7 +134,7 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 	for rowIndex, row := range rows {
 		for index, cell := range row.GetList().GetItems() {
 			value := a.analyzeValue(cell, env)
-			value.mark(environment{})
+			value.mark()
 			output.hasUnknownWidth = output.hasUnknownWidth || isStar(cell)
 			if index == len(output.columns) {
 				output.columns = append(output.columns, &column{isGenerated: true, isDefault: true})

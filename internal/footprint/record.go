@@ -15,12 +15,12 @@ import (
 func (a *analyzer) markStoredColumns(output *relation, env environment) {
 	targets := env.location.Fragment.IntoTargets
 	if len(targets) != 1 {
-		output.markAll(environment{})
+		output.markAll()
 		return
 	}
 	fields, isUsedWhole := listUsedFields(env.location.Body.Source, targets[0])
 	isUsedWhole = isUsedWhole || !a.keepsColumnNames(env.scope.variables[targets[0]], output)
-	output.markSelected(environment{}, func(_ int, name string) bool { return isUsedWhole || slices.Contains(fields, strings.ToLower(name)) })
+	output.markSelected(func(_ int, name string) bool { return isUsedWhole || slices.Contains(fields, strings.ToLower(name)) })
 }
 
 // keepsColumnNames reports whether variable has one assignment, after which its fields have the names of output's columns.

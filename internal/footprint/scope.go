@@ -30,13 +30,13 @@ func (r *relation) isOpen() bool {
 	return r.hasUnknownWidth || slices.ContainsFunc(r.columns, func(current *column) bool { return current.name == "" })
 }
 
-func (r *relation) markAll(env environment) { deriveColumn("", r.columns...).mark(env) }
+func (r *relation) markAll() { deriveColumn("", r.columns...).mark() }
 
 // markSelected is markAll if only the selected columns can affect the result.
-func (r *relation) markSelected(env environment, isSelected func(index int, name string) bool) {
+func (r *relation) markSelected(isSelected func(index int, name string) bool) {
 	for index, current := range r.columns {
 		if isSelected(index, current.name) {
-			current.mark(env)
+			current.mark()
 		}
 	}
 }
@@ -87,17 +87,17 @@ func (r *relation) disablePushdown() *relation {
 }
 
 // applyAlias renames r in place.
-func (r *relation) applyAlias(alias *pg.Alias, env environment) *relation {
+func (r *relation) applyAlias(alias *pg.Alias) *relation {
 	if alias != nil {
 		r.schema, r.name = "", alias.Aliasname
-		r.renameColumns(alias.Colnames, env)
+		r.renameColumns(alias.Colnames)
 	}
 	return r
 }
 
-func (r *relation) renameColumns(names []*pg.Node, env environment) {
+func (r *relation) renameColumns(names []*pg.Node) {
 	if len(names) > 0 && r.hasUnknownWidth {
-		r.markAll(env)
+		r.markAll()
 		r.columns = nil
 	}
 	for index, name := range syntax.GetNames(names) {

@@ -14,7 +14,7 @@ import (
 func (a *analyzer) openTarget(name *pg.RangeVar, env environment) *relation {
 	target := a.openStoredRelation(name, true, env)
 	target.name = name.Relname
-	return target.applyAlias(name.Alias, env)
+	return target.applyAlias(name.Alias)
 }
 
 // isWritable reports whether a write to a column of r is one to the same column of r.base.
@@ -73,7 +73,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments, conditions 
 			update.exemptColumns = addNames(update.exemptColumns, name)
 		}
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
-			assigned.mark(env)
+			assigned.mark()
 			a.readExpression(node, env)
 			continue
 		}
@@ -86,7 +86,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments, conditions 
 			value = assigned.attribute.defaultExpression
 			env.site.addDefaultSequences(assigned.attribute)
 		}
-		a.analyzeValue(value, env).mark(env)
+		a.analyzeValue(value, env).mark()
 		if !containsTime(value) {
 			update.replacedColumns = addNames(update.replacedColumns, name)
 		}

@@ -40,7 +40,7 @@ func (a *analyzer) declareTemporaryTable(into *pg.IntoClause, source *relation, 
 	for _, current := range source.columns {
 		declared.contents.columns = append(declared.contents.columns, current.copyValues(current.name))
 	}
-	declared.contents.renameColumns(into.ColNames, env)
+	declared.contents.renameColumns(into.ColNames)
 	a.temporaryTables[name], a.usesSessionState = declared, true
 	if a.hidesRelation(into.Rel) {
 		env.markOpaque("the temporary table %s hides a permanent one", name)

@@ -171,7 +171,7 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 			}
 		}
 		if body.HasHiddenAssignments { // An alias hides reads too.
-			rows.markAll(env)
+			rows.markAll()
 		}
 		return rows
 	}

@@ -36,7 +36,7 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 			break
 		}
 		output := a.analyzeStatement(node.Query, env)
-		output.markAll(environment{})
+		output.markAll()
 		a.declareTemporaryTable(node.Into, output, node.IfNotExists, env)
 	case *pg.CreateStmt:
 		a.declareEmptyTable(node, env)
@@ -53,8 +53,8 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 	case *pg.VariableSetStmt:
 		a.recordSetting(node.Name, env)
 	case *pg.DeclareCursorStmt:
-		env.location.Fragment = syntax.Fragment{Node: node.Query, IsCursor: true, OpenedCursor: node.Portalname}
-		a.analyzeStatement(node.Query, env).markAll(env)
+		env.location.Fragment = syntax.Fragment{Node: node.Query}
+		a.analyzeStatement(node.Query, env).markAll()
 	case *pg.ConstraintsSetStmt:
 		a.usesSessionState = true
 		a.constraintSites = append(a.constraintSites, env.site)

@@ -127,8 +127,11 @@ func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell)
 	if c.newValues != nil {
 		cell.after = &c.newValues[protected.index]
 	}
-	if c.table.rehearsed != nil && c.table.rehearsed.isUnknown && slices.Contains(c.table.comparedColumns, protected) {
-		cell.rehearsed = rehearsedCell{change: cell.before.text, isReplaced: true} // The rehearsal may have set this very number.
+	if rehearsedCells == nil && c.table.mayOmitReplacement(protected) {
+		cell.rehearsed.isReplaced = true
+		if cell.kind.isNumber() {
+			cell.rehearsed.change = cell.before.text // The rehearsal may have set this very number.
+		}
 	}
 	var summary ColumnBaseline
 	if c.hasUnknownOrigin || c.table.rehearsed != nil && protected.rehearsedIndex < 0 {

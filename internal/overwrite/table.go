@@ -70,6 +70,17 @@ func (t *table) hasRehearsedKey() bool {
 	return t.rehearsed != nil && t.rehearsed.KeyFormat == t.keyFormat
 }
 
+// mayOmitReplacement reports whether the rehearsal may have changed protected, without an exemption, in a row that the baseline lacks.
+func (t *table) mayOmitReplacement(protected column) bool {
+	switch {
+	case t.rehearsed == nil:
+		return false
+	case t.rehearsed.isUnknown:
+		return slices.Contains(t.comparedColumns, protected)
+	}
+	return t.rehearsed.IsTruncated && protected.rehearsedIndex >= 0 && t.rehearsed.Columns[protected.rehearsedIndex].IsAtRisk
+}
+
 // version is one version of a row. Its leaf is nil if the row does not exist.
 type version struct {
 	leaf *catalog.Table

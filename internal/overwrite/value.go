@@ -57,10 +57,11 @@ func getValueFormat(tables *catalog.Catalog, column catalog.Column) string {
 // digest is a text that differs for different values. It is empty for an unknown value.
 type digest string
 
+const digestNull digest = "N"
+
 const (
-	digestNull digest = "N"
-	prefixText        = "'"
-	prefixHash        = "#"
+	prefixText = "'"
+	prefixHash = "#"
 	// maxPlainBytes is the length up to which a digest has the value's text, so that a refusal can show it.
 	maxPlainBytes = 20
 	// maxPlainNumberBytes is the same limit for a number, whose text the rule needs.

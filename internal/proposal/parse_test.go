@@ -171,7 +171,7 @@ func TestInvalidFileIsRejectedWithLine(t *testing.T) {
 		"-- pgland:overwrite balance":                          "TABLE.COLUMN",
 		"-- pgland:overwrite a.b, a.c":                         "TABLE.COLUMN",
 		"-- pgland:overwrite a.b c":                            "TABLE.COLUMN",
-		"-- pgland:overwrite a.*":                              "TABLE.COLUMN",
+		"-- pgland:overwrite *.a":                              "TABLE.COLUMN",
 		"SELECT 'é' FROM FROM":                                 "syntax error",
 		"SELECT 'open\nrest":                                   "unterminated quoted string",
 		"SELECT '\xff'":                                        "UTF-8",

@@ -28,28 +28,18 @@ type Procedure struct {
 	// HasHiddenAssignments is true if the body can assign variables in a way that
 	// neither IndirectTargets nor a Fragment's Target shows.
 	HasHiddenAssignments bool
-	// HiddenTargets lists what FOREACH, GET DIAGNOSTICS and CALL can assign. With HasAlias, any name can be another's.
-	HiddenTargets []string
-	HasAlias      bool
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
-	HasLoop   bool
-	// FetchTargets has, by the name of a cursor, the targets of each FETCH and FOR loop.
-	FetchTargets map[string][][]string
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.
 	TransactionControlLine int
 
 	// openedCursors and usedCursors have the numbers of the cursor variables of OPEN, and of FETCH, MOVE and CLOSE.
 	openedCursors, usedCursors []int
 
-	// variableNames is by the number of a variable.
-	variableNames   []string
-	blockCount      int
-	branchCount     int
-	assignmentEpoch int
+	branchCount int
 	// depth is the number of statement lists around the node that is being collected.
 	depth int
 }
@@ -89,33 +79,6 @@ type Fragment struct {
 	// Branch names the conditional statement lists around the fragment. An earlier
 	// fragment has certainly run if its Branch is a prefix of this one.
 	Branch string
-	// LoopBranch is the suffix of Branch that starts with the body of the outermost loop, or empty outside loops.
-	LoopBranch string
-	// IsCaseOperand is true for the operand of a simple CASE statement.
-	IsCaseOperand bool
-	// Guard is the condition of the IF whose THEN list is the only one in Branch, or nil.
-	Guard *pg.Node
-	// IsCursor is true for the query of a cursor, which runs only as far as its rows are fetched.
-	IsCursor bool
-	// IsExecuted is true for the text of an EXECUTE and for its statements. Parameters has its USING expressions, as SELECT statements.
-	IsExecuted bool
-	Parameters []*pg.Node
-	// OpenedCursor names the variable of an OPEN whose query this is.
-	OpenedCursor string
-	// BlockNumber identifies the innermost block around a statement.
-	BlockNumber int
-	// IsLoopHeader is true for an expression or a query that decides how often a loop runs.
-	IsLoopHeader bool
-	// SetsFound is true for a statement that sets the variable FOUND.
-	SetsFound bool
-	// Controls lists the outcomes without which the fragment does not run, and Exit is set for a condition that can skip later statements.
-	Controls []Outcome
-	Exit     *Exit
-	// JumpResults lists the results of a condition whose branch ends with a jump or an error. Unlike Exit, it is set in every clause.
-	JumpResults []bool
-	// AssignmentEpoch differs between two fragments if a variable can change between them,
-	// other than by the fragments that lie between them.
-	AssignmentEpoch int
 }
 
 // ListTargets returns everything that the fragment assigns.
@@ -177,10 +140,9 @@ func parseBody(definition, body string) (*Procedure, error) {
 	if err != nil {
 		return nil, err
 	}
-	procedure := &Procedure{Source: body, IsPLpgSQL: true, FetchTargets: map[string][][]string{}}
+	procedure := &Procedure{Source: body, IsPLpgSQL: true}
 	// The tree does not show ALIAS declarations.
 	procedure.HasHiddenAssignments = slices.ContainsFunc(tokens, func(token *Token) bool { return isWord(token, "alias") })
-	procedure.HasAlias = procedure.HasHiddenAssignments
 	if err := procedure.collect("", tree, 1); err != nil {
 		return nil, err
 	}
@@ -227,20 +189,12 @@ func (p *Procedure) collect(key string, value any, line int) error {
 		return p.addFragment(object, line)
 	}
 	p.recordNode(key, object, line)
-	if slices.Contains(epochKeys, key) {
-		p.assignmentEpoch++
-		defer func() { p.assignmentEpoch++ }()
-	}
-	fragmentCount, firstIndexes, endIndexes := len(p.Fragments), map[string]int{}, map[string]int{}
+	fragmentCount := len(p.Fragments)
 	for _, childKey := range slices.SortedFunc(maps.Keys(object), compareChildKeys) {
-		firstIndexes[childKey] = len(p.Fragments)
 		if err := p.collectChild(key, childKey, object, line); err != nil {
 			return err
 		}
-		endIndexes[childKey] = len(p.Fragments)
 	}
-	p.recordStatement(key, object, func(childKey string) []Fragment { return p.Fragments[firstIndexes[childKey]:endIndexes[childKey]] })
-	p.recordControl(key, object, fragmentCount, firstIndexes, endIndexes)
 	for index := fragmentCount; index < len(p.Fragments); index++ {
 		switch key {
 		case "PLpgSQL_stmt_return":
@@ -285,7 +239,6 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	if childKey == "dynquery" || childKey == "query" && (key == "PLpgSQL_stmt_dynexecute" || key == "PLpgSQL_stmt_dynfors") {
 		p.addDynamicQuery(len(p.Fragments) - 1)
 	}
-	p.recordContext(key, childKey, fragmentCount)
 	// EXIT can leave a block that has a label.
 	isCertain := key == "PLpgSQL_function" || key == "PLpgSQL_stmt_block" && object["exceptions"] == nil && object["label"] == nil
 	isBranch := !isCertain && slices.Contains(statementListKeys, childKey)
@@ -293,9 +246,6 @@ func (p *Procedure) collectChild(key, childKey string, object map[string]any, li
 	for index := fragmentCount; index < len(p.Fragments); index++ {
 		if isBranch {
 			p.Fragments[index].Branch = strconv.Itoa(p.branchCount) + "/" + p.Fragments[index].Branch
-			if slices.Contains(loopKeys, key) {
-				p.Fragments[index].LoopBranch = p.Fragments[index].Branch
-			}
 		} else if childKey == "cond" || childKey == "t_expr" || key == "PLpgSQL_case_when" {
 			p.Fragments[index].IsCondition = true
 		}
@@ -341,7 +291,7 @@ func (p *Procedure) addFragment(expression map[string]any, line int) error {
 func (p *Procedure) addStatements(sql string, line int) error {
 	statements, err := Parse(sql)
 	for _, statement := range statements {
-		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, SQL: sql, Start: statement.Start, Line: line, AssignmentEpoch: p.assignmentEpoch})
+		p.Fragments = append(p.Fragments, Fragment{Node: statement.Node, SQL: sql, Start: statement.Start, Line: line})
 	}
 	return err
 }
@@ -379,10 +329,7 @@ func (p *Procedure) addAssignment(sql string, line int) error {
 	}
 	p.HasHiddenAssignments = p.HasHiddenAssignments || target.GetColumnRef() == nil
 	name := strings.Join(GetNames(target.GetColumnRef().GetFields()), ".")
-	p.Fragments = append(p.Fragments, Fragment{Node: statements[0].Node, Line: line, Target: name, AssignmentEpoch: p.assignmentEpoch})
-	if p.HasHiddenAssignments { // The target can be an alias.
-		p.assignmentEpoch++
-	}
+	p.Fragments = append(p.Fragments, Fragment{Node: statements[0].Node, Line: line, Target: name})
 	return nil
 }
 

@@ -1,69 +1,13 @@
 package syntax
 
-// This file finds the values that an assignment or a conditional expression can have.
+// This file finds the assignments and column references of a statement.
 
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
-
-// Literal is the value of a literal. The Text of a boolean is PostgreSQL's output for it.
-type Literal struct {
-	Text   string `json:"text,omitempty"`
-	IsNull bool   `json:"is_null,omitempty"`
-}
-
-// GetLiteral returns the value of node, and false unless that is a literal with any number of casts.
-func GetLiteral(node *pg.Node) (Literal, bool) {
-	if cast := node.GetTypeCast(); cast != nil {
-		return GetLiteral(cast.Arg)
-	}
-	constant := node.GetAConst()
-	switch value := constant.GetVal().(type) {
-	case *pg.A_Const_Ival:
-		return Literal{Text: strconv.Itoa(int(value.Ival.Ival))}, true
-	case *pg.A_Const_Fval:
-		return Literal{Text: value.Fval.Fval}, true
-	case *pg.A_Const_Boolval:
-		return Literal{Text: strconv.FormatBool(value.Boolval.Boolval)[:1]}, true
-	case *pg.A_Const_Sval:
-		return Literal{Text: value.Sval.Sval}, true
-	}
-	return Literal{IsNull: true}, constant.GetIsnull()
-}
-
-// ListResults returns the expressions whose value node returns through CASE, COALESCE, GREATEST,
-// LEAST and casts of those. For any other expression it returns node.
-func ListResults(node *pg.Node) (results []*pg.Node) {
-	var branches []*pg.Node
-	switch expression := Unwrap(node).(type) {
-	case *pg.CaseExpr:
-		for _, branch := range expression.Args {
-			branches = append(branches, branch.GetCaseWhen().GetResult())
-		}
-		if branches = append(branches, expression.Defresult); expression.Defresult == nil {
-			branches[len(branches)-1] = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
-		}
-	case *pg.CoalesceExpr:
-		branches = expression.Args
-	case *pg.MinMaxExpr:
-		branches = expression.Args
-	case *pg.TypeCast:
-		if results = ListResults(expression.Arg); len(results) > 1 {
-			return results
-		}
-		return []*pg.Node{node}
-	default:
-		return []*pg.Node{node}
-	}
-	for _, branch := range branches {
-		results = append(results, ListResults(branch)...)
-	}
-	return slices.Clip(results)
-}
 
 // Assignment is one item of a SET clause.
 type Assignment struct {

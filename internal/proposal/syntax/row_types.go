@@ -7,13 +7,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// ParseDoBlockWithRowTypes is [ParseDoBlock] for a body that assigns to a field of a %ROWTYPE variable, which the
+// ParseFunctionWithRowTypes is [ParseFunction] for a body that assigns to a field of a %ROWTYPE variable, which the
 // parser accepts only for a record. Source has "record" for those types, so the result must not be executed.
-func ParseDoBlockWithRowTypes(body string) (*Procedure, error) {
-	return parseWithRowTypes(body, ParseDoBlock)
-}
-
-// ParseFunctionWithRowTypes is [ParseDoBlockWithRowTypes] for [ParseFunction].
 func ParseFunctionWithRowTypes(definition string, statement *pg.CreateFunctionStmt) (*Procedure, error) {
 	body, language := getFunctionBody(statement)
 	start := strings.LastIndex(definition, body)
