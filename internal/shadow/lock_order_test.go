@@ -39,7 +39,11 @@ func TestIdentifiersFollowThoseOfACustomerWhoWroteTheirRow(t *testing.T) {
 			request := f.submit(test.source)
 			require.Empty(t, request.Evidence.Shadow.UnlinkedTables)
 			current := f.stage(request)
-			appendEntry(7)
+			if test.needsMirror {
+				f.afterMirrorStart = func() { appendEntry(7) }
+			} else {
+				appendEntry(7)
+			}
 			f.beforeSwap = func() { appendEntry(8) }
 			f.requireLanded(current)
 			assert.Equal(t, "{t,t}", f.queryText(`SELECT array_agg(landed.id > earlier.id ORDER BY account_id)
