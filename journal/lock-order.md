@@ -1,0 +1,56 @@
+# What an application can observe of a plan
+
+Three scripts gave other results than psql although every rehearsal agreed with its landing: a consumer that polls by
+identifier skipped 10,000 events, a history trigger wrote 6 rows instead of 3, and a DDL audit logged the tables behind `COPY`.
+
+All figures below are single runs on three shared cores of a machine with a load average near 90.
+
+## Identifiers before their lock
+
+The dependencies between steps covered data only. They missed `LOCK`, an earlier update, `FOR UPDATE`, two readings of the clock,
+the update queue, a staged insert in another unit than its updated row, and the mirror's reserved identifiers.
+
+| Option | Result |
+| --- | --- |
+| Each generating statement follows all earlier locks | Sound, but a bulk credit would hold its busiest account during the whole insert. It is the fallback. |
+| The same for each key, by the statement's anchor | It misses inserts from a temporary table, and is wrong if the row references another key than its source's. |
+| The same by the foreign key's value in the view's entry | Chosen. It needs no new form of SQL. |
+| Insert early, and update the identifiers under the lock | Not built. Triggers, effects and the stored rows have already used them. |
+| Insert early, and fail the attempt after a write of the row | Not built. It has the same window as holding the lock, and loses the preparation at each failure. |
+| Draw from a range ahead of the sequence, and advance the sequence in the fence | Not built. It would cover the queue and `LOCK` at no cost in landings, but needs a new catalog write and a predicted gap, and does not cover clocks. It is the next thing to try. |
+
+Under `shadow`, a lookup along the foreign key repairs the inserted rows. A `VALUES` insert after an update gets a unit that is repaired,
+or a final audit row would restart every large purge. Its first version inserted the row again in each round, which the drift limit caught.
+Mirrored keys with such identifiers count as differing, so the fence replaces them.
+
+Three forms of a credit with ledger rows ran beside 500 Zipf-distributed payments a second on 100,000 accounts.
+
+| | Landed | Pairs of one account's rows out of order |
+| --- | --- | --- |
+| Before, 5,000 accounts | 3 of 3, two in place | 678 |
+| After, 5,000 accounts | 3 of 3, all under `shadow` | 0 |
+| After, 5,000 accounts, `shadow` ruled out | **1 of 3** | Not measured |
+| After, 1,250 accounts, `shadow` ruled out | 3 of 3 | 0 |
+
+The cost in place is that cold rows stay locked during the insert, about 300 ms in the refused runs.
+
+Of five proposals of the bank corpus, at 300 transactions a second, three landed before and after. `refund_fees_by_function` and
+`charge_overdrawn_accounts` lost their queue, and are refused after 11 to 12 s. Before, both were still trying at the run's limit of 25 s, so this run
+does not show whether they would have landed. `run_missed_standing_orders` took 12.2 s instead of 2.9 s. The rest of the corpus was not run.
+
+## Savepoints
+
+Repetitions on a branch share one `now()` only in a savepoint. A file that reads `xmin` or `xmax`, or has opaque code, instead repeats in a new
+transaction, and its columns with `now()` count as generated. Doing that for every file would weaken every comparison for no gain.
+Forbidding all rewrites in such a file was the first plan. It is not needed, because the verification now has no savepoint either.
+Row locks are taken in a savepoint that is released at once, which keeps [two transaction IDs](customer-errors.md) on each row.
+
+## Event triggers
+
+A function with `SET event_triggers = off` must be `SECURITY DEFINER`, and the temporary objects must belong to the proposal's role. One function
+therefore switches the setting around that DDL. With a DDL audit, the update queue and staging had failed outright.
+
+## Rows of created tables
+
+Statistics count rolled-back writes, and command tags do not. Where they differ, the tables are scanned if they were small at the last count, because
+writing the further rows took longer than scanning them. Otherwise the landing is refused.
