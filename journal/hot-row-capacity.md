@@ -51,7 +51,8 @@ for `pass_gate`, which must run at the commit.
 | Hot row's p99.9 with proposals, ms (5 to 21 in the 5 s before) | **927, 1,055, 1,129** | **844, 930, 673** |
 
 The first line scatters too much to prove a gain, and the second may show the added call's cost. **P5 is still missed.** In all six runs the row fell behind 15 to 19 s after the load began. No period without proposals
-covered that time, so the proposals' share is not known.
+covered that time, so the proposals' share is not known. One run on 6 cores with no proposal at all, at 2,700 writes/s of the row, had a peak of 508 ms
+at the same 15 to 18 s, and smaller ones about 9 s before and after. The load's one-second transaction, which repeats every 10 s, makes the reports' snapshots older.
 
 ## Waits
 
