@@ -47,3 +47,19 @@ trigger makes any constant pass.
   hide every write since the author's rehearsal, so every row written since the submission is protected instead.
 - **The report's order** needs columns, but the primary's counters are per table. If a rehearsal has several risks in written tables, it reads
   up to 200 rehearsed rows of each on the primary. Other rehearsals open no connection there.
+- **A truncated baseline first passed more than a full one.** The property test found `SET price = 10.5` landing on an omitted row that a
+  customer had moved to 10.5. An unchanged number in a column at risk now counts as the rehearsal's result there.
+
+## Results
+
+| Measure | Result |
+| --- | --- |
+| The earlier tests' 1,204 executions, now in `internal/overwrite/testdata/cases` | 459 went from landing to refusal, and 11 the other way. The new verdicts were recorded from the new rule. |
+| Corpus proposals that need a new directive | 6 of 302 (2%), the same as with the prototype. The last corpus benchmark of the earlier rule refused 3 (1%). |
+| Columns at risk in their reports | None in 131, one in 139, more in 32 |
+| Heap of the recorder for 10 million writes, without a database | 531 MiB in a rehearsal, and 289 MiB in a landing besides the baseline |
+
+The corpus figure comes from a throwaway program, not from the benchmark. It rehearsed each proposal on the initial data, ran 5,000 transactions of
+`traffic.sql`, and executed each again without a commit. The six are `sweep_fee_account`, `recompute_merchant_volumes`, `compute_fee_taxes`,
+`compute_tax_by_function`, `purge_oldest_orders` and `delete_expired_tokens`. The corpus does not get their directives, so they count as misses.
+The memory figure is from `go test ./internal/overwrite -run MemoryIsBounded -v -overwrite.rows 10000000`.

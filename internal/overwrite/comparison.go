@@ -97,7 +97,7 @@ func (r *Recorder) findViolation(change parsedChange) (found *violation) {
 		if found == nil {
 			found = &violation{
 				table: root, key: key, isDelete: change.newValues == nil, dependsOnAge: true,
-				rehearsed: cell.rehearsed.before, current: newDigest(cell.before, protected.kind),
+				rehearsed: cell.rehearsed.before, current: cell.before,
 			}
 		}
 		found.columns = append(found.columns, protected)

@@ -21,7 +21,7 @@ type violation struct {
 	columns  []column
 	// rehearsed and current are the old values of the first of columns.
 	rehearsed digest
-	current   digest
+	current   value
 	// dependsOnAge is true if the change would pass with Write.IsUnchanged.
 	dependsOnAge bool
 }

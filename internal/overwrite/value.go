@@ -16,6 +16,14 @@ type value struct {
 	isNull bool
 }
 
+func (v value) formatForMessage() string {
+	const maxShownBytes = 100
+	if v.isNull || len(v.text) > maxShownBytes {
+		return newDigest(v, kindOther).formatForMessage()
+	}
+	return prefixText + v.text + prefixText
+}
+
 // valueKind selects the clauses of the rule that apply to a column.
 type valueKind int
 
