@@ -26,7 +26,8 @@ func TestDriftLimitOmitsRolledBackRowsOfACreatedTable(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML)
 	h.execute(`CREATE TABLE codes (id int PRIMARY KEY, code text); INSERT INTO codes SELECT g, 'c' || g FROM generate_series(1, 100) g; GRANT ALL ON codes TO app`)
-	id := h.rehearseAfter("", `CREATE TABLE backup (LIKE codes); CREATE UNIQUE INDEX ON backup (code);
+	id := h.rehearseAfter("", `-- pgland:overwrite codes.*
+		CREATE TABLE backup (LIKE codes); CREATE UNIQUE INDEX ON backup (code);
 		DO $$ BEGIN INSERT INTO backup SELECT * FROM codes ORDER BY id; EXCEPTION WHEN unique_violation THEN NULL; END $$;
 		DELETE FROM codes`).ID
 	h.execute(`UPDATE codes SET code = 'c1' WHERE id = 95`)
