@@ -101,6 +101,7 @@ func TestChangeThatCannotBeMirroredLandsOnlyOnAnIdleTable(t *testing.T) {
 				INSERT INTO events SELECT least(i, 4000) FROM generate_series(1, 20000) i; ANALYZE events;`)
 			f.requireMirror()
 			f.requireLanded(f.newLanding(f.submit(change)))
+			f.waitForCleanup() // The fences of the rewrite would call afterMirrorStart too.
 			current := f.stage(f.submit(change))
 			var writeAgain func()
 			writeAgain = func() { f.write(`UPDATE accounts SET handle = handle WHERE id = 2`); f.afterMirrorStart = writeAgain }
