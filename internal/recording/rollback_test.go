@@ -10,15 +10,16 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, and returns their remedy.
-func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.DraftOptions) {
+// omitRolledBackReads requires that the problems outside omittedNumbers are expectedCount reads after rolled-back writes, and returns their remedy.
+func (b *testBranch) omitRolledBackReads(expectedCount int, omittedNumbers ...int) (options model.DraftOptions) {
 	b.t.Helper()
+	options.Omit = omittedNumbers
 	for _, problem := range b.getDraft(options).Problems {
 		require.Contains(b.t, problem.Cause, "read after a write that was rolled back")
 		require.Contains(b.t, problem.Cause, fmt.Sprint("--omit ", problem.Statement))
 		options.Omit = append(options.Omit, problem.Statement)
 	}
-	require.Len(b.t, options.Omit, expectedCount)
+	require.Len(b.t, options.Omit[len(omittedNumbers):], expectedCount)
 	return options
 }
 
@@ -47,9 +48,10 @@ func TestRolledBackWrites(t *testing.T) {
 			b.requireRemedy(1, "--omit 1")
 		})
 	}
-	f.run("a dry run after the last commit is ignored", func(t *testing.T, b *testBranch) {
+	f.run("a dry run after the last commit requires --omit", func(t *testing.T, b *testBranch) {
 		b.runPsql(laterWrite + `BEGIN; DELETE FROM accounts; TABLE accounts; ROLLBACK;`)
-		assert.NotContains(t, b.land(), "DELETE")
+		b.requireRemedy(2, "--omit 2")
+		assert.NotContains(t, b.land(model.DraftOptions{Omit: []int{2, 3}}), "DELETE")
 	})
 	f.run("a failed insert under a savepoint lands", func(t *testing.T, b *testBranch) {
 		b.runPsql(`BEGIN;` + laterWrite + `SAVEPOINT a; INSERT INTO accounts VALUES (5, 0); ROLLBACK TO a;

@@ -8,11 +8,14 @@ import (
 	"github.com/pgland/pgland/internal/recording/record"
 )
 
+// raiseRoutine is the PostgreSQL routine that executes RAISE.
+const raiseRoutine = "exec_stmt_raise"
+
 // dataErrorClasses are the SQLSTATE classes of errors of triggers, CASE, cardinality, data, constraints, routines, views and PL/pgSQL.
 var dataErrorClasses = []string{"09", "20", "21", "22", "23", "27", "2F", "38", "39", "44", "P0"}
 
 // dataErrorRoutines raise such errors in other classes: for RAISE, and for a row security policy.
-var dataErrorRoutines = []string{"exec_stmt_raise", "ExecWithCheckOptions"}
+var dataErrorRoutines = []string{raiseRoutine, "ExecWithCheckOptions"}
 
 // describeFailure returns nil unless err tells the client something about the data,
 // as a violated constraint does. A misspelt name and malformed input to COPY do not.
@@ -22,7 +25,11 @@ func describeFailure(err error) *record.Failure {
 	case !isStatementError, strings.HasPrefix(failure.Code, "22") && strings.HasPrefix(failure.Where, "COPY "):
 		return nil
 	case slices.Contains(dataErrorClasses, failure.Code[:2]), slices.Contains(dataErrorRoutines, failure.Routine):
-		return &record.Failure{SQLState: failure.Code, Constraint: failure.ConstraintName}
+		described := &record.Failure{SQLState: failure.Code, Constraint: failure.ConstraintName}
+		if failure.ConstraintName == "" || failure.Routine == raiseRoutine {
+			described.Message = failure.Message
+		}
+		return described
 	}
 	return nil
 }

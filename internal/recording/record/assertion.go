@@ -63,19 +63,20 @@ func (b *builder) wrapInAssertion(entry *Entry, root *pg.Node, sql string) (stri
 func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (indexes []int, err error) {
 	var firstUnstable string
 	var missingFlags []string
+	isLiteral := slices.Contains(b.options.Literal, entry.Number)
 	isWhollyDeclared := b.unasserted.numbers[entry.Number]
 	for index, column := range entry.Result.Columns {
 		name := b.generated.schema.columnNames[column]
 		unstable, hasStoredValue := b.generated.findUnstableValue(entry, insert, index)
 		isDeclared := isWhollyDeclared || b.unasserted.columns[column]
 		switch {
-		case !isDeclared && unstable == "":
+		case !isDeclared && (unstable == "" || !isLiteral && b.generated.schema.mayComputeFromData(insert, column)):
 			indexes = append(indexes, index)
 			continue
 		case !isWhollyDeclared && entry.Result.Digest != "":
 			return nil, fmt.Errorf("its result was too large to store, so %s cannot be left out of its assertion; select fewer rows or columns, "+
 				"or add --unasserted %d if no write depends on the result", name, entry.Number)
-		case !isDeclared && (entry.Number < b.lastWriteNumber || hasStoredValue) && !slices.Contains(b.options.Literal, entry.Number):
+		case !isDeclared && (entry.Number < b.lastWriteNumber || hasStoredValue) && !isLiteral:
 			firstUnstable = cmp.Or(firstUnstable, unstable)
 			missingFlags = append(missingFlags, "--unasserted "+cmp.Or(name.String(), strconv.Itoa(entry.Number)))
 		}

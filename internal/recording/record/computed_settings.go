@@ -54,7 +54,7 @@ func (b *builder) assertComputedSettings(next *Entry) {
 		key := settingValue{name, setting.Value}
 		origin := computed.origins[key]
 		isKept := computed.lastEntry.Connection == next.Connection && next.Settings[name] == setting
-		if origin == nil || computed.lastRestoreNumbers[key] < next.Number || next.Number > b.lastCommitNumber {
+		if origin == nil || computed.lastRestoreNumbers[key] < next.Number {
 			continue
 		}
 		if origin == computed.lastEntry && b.unasserted.numbers[origin.Number] {

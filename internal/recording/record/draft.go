@@ -29,11 +29,11 @@ type builder struct {
 	options    model.DraftOptions
 	generated  *generatedValues
 	unasserted *unassertedValues
-	// lastCommitNumber is the last entry of the transaction of lastWriteNumber.
-	lastWriteNumber, lastCommitNumber int
-	steps                             []Step
-	text                              strings.Builder
-	lineCount                         int
+	// lastWriteNumber is the Number of the last committed write.
+	lastWriteNumber int
+	steps           []Step
+	text            strings.Builder
+	lineCount       int
 	// lastLines holds the last line of the text of each of steps.
 	lastLines []int
 	problems  []model.RecordProblem
@@ -60,8 +60,8 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 	b.parseOptions(len(entries))
 	b.locateWrites(entries)
 	b.write(nil, formatHeader(options))
-	// Nothing that was committed can depend on a later response.
-	for _, entry := range entries[:b.lastCommitNumber] {
+	// A response after the last write is asserted too, because the client may have skipped a write because of it.
+	for _, entry := range entries {
 		b.addProblem(entry, b.addEntry(entry))
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
 		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
@@ -96,10 +96,9 @@ func (b *builder) parseOptions(entryCount int) {
 	}
 }
 
-// locateWrites sets b.lastWriteNumber and b.lastCommitNumber, and finds the pinned values.
+// locateWrites sets b.lastWriteNumber, and finds the pinned values.
 func (b *builder) locateWrites(entries []*Entry) {
 	var writes []*Entry
-	isCommitPending := false
 	for _, entry := range entries {
 		if entry.IsCommittedWrite() && !slices.Contains(b.options.Omit, entry.Number) {
 			b.lastWriteNumber = entry.Number
@@ -107,11 +106,6 @@ func (b *builder) locateWrites(entries []*Entry) {
 				b.generated.schema.convertSkippableCopy(entry)
 			}
 			writes = append(writes, entry)
-			isCommitPending = true
-		}
-		if isCommitPending {
-			b.lastCommitNumber = entry.Number
-			isCommitPending = !entry.EndsTransaction
 		}
 	}
 	b.generated.locatePins(writes)
@@ -171,7 +165,7 @@ func (b *builder) addEntry(entry *Entry) error {
 	pins := b.generated.listPins(entry, root.GetInsertStmt())
 	problems := []error{b.generated.checkKeyUses(entry, root), currentValueError}
 	if entry.IsCommittedWrite() {
-		problems = append(problems, b.generated.checkKeyOrder(entry, root, pins), cmp.Or(b.unasserted.checkAssignments(entry, root), b.unasserted.checkSentValues(entry, root)))
+		problems = append(problems, b.generated.checkKeyOrder(entry, root, pins), cmp.Or(b.unasserted.checkOverwrites(entry, root, b.generated.schema), b.unasserted.checkSentValues(entry, root)))
 	}
 	// Each is reported, because --literal accepts all of them.
 	for _, problem := range problems {

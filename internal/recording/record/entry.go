@@ -111,6 +111,8 @@ type Failure struct {
 	SQLState string `json:"sqlstate"`
 	// Constraint is the name of the violated one, or "".
 	Constraint string `json:"constraint,omitempty"`
+	// Message is the primary error message, or "" if Constraint identifies the error.
+	Message string `json:"message,omitempty"`
 	// PrecedingWrites means Entry.FollowsRolledBackWrite in the stored records of earlier releases.
 	PrecedingWrites json.RawMessage `json:"preceding_writes,omitempty"`
 }

@@ -17,7 +17,7 @@ const dryRunRemedy = "make dry runs on another branch"
 var errRolledBackRead = errors.New("it read after a write that was rolled back, so its response cannot be asserted; " + dryRunRemedy)
 
 // formatFailureAssertion returns a DO block that refuses the proposal unless root, which is
-// entry's statement, fails with the same SQLSTATE and on the same constraint.
+// entry's statement, fails with the same SQLSTATE, constraint and message.
 func formatFailureAssertion(entry *Entry, root *pg.Node) string {
 	sql := entry.SQL
 	if root.GetCopyStmt() != nil {
@@ -33,6 +33,9 @@ func formatFailureAssertion(entry *Entry, root *pg.Node) string {
 		handler += "\n  GET STACKED DIAGNOSTICS pgland_constraint = CONSTRAINT_NAME;"
 		handler += formatStaleFailure(entry, "pgland_constraint <> "+QuoteText(failure.Constraint), "it now violates another constraint")
 	}
+	if failure.Message != "" {
+		handler += formatStaleFailure(entry, "SQLERRM <> "+QuoteText(failure.Message), "it now has another error message")
+	}
 	return "DO " + quoteWithDollars("block", fmt.Sprintf("%s BEGIN\n  EXECUTE %s;\n  PERFORM pgland.assert_failure('statement %d', %[4]s);\nEXCEPTION WHEN SQLSTATE %[4]s THEN%s\nEND ",
 		declarations, quoteWithDollars("sql", sql), entry.Number, QuoteText(failure.SQLState), cmp.Or(handler, " NULL;")))
 }
@@ -40,7 +43,8 @@ func formatFailureAssertion(entry *Entry, root *pg.Node) string {
 // formatStaleFailure returns a statement for an exception handler. If condition is true, it raises what pgland.raise_stale_read does.
 func formatStaleFailure(entry *Entry, condition, difference string) string {
 	return fmt.Sprintf("\n  IF %s THEN\n    RAISE 'the result of statement %d changed since the client read it: %s: %%', SQLERRM\n"+
-		"      USING ERRCODE = 'PL010', HINT = 'Repeat the work on a new branch.';\n  END IF;", condition, entry.Number, difference)
+		"      USING ERRCODE = 'PL010', HINT = 'Repeat the work on a new branch. "+
+		"If no write depends on that error, run `pgland branch propose` with --unasserted %[2]d.';\n  END IF;", condition, entry.Number, difference)
 }
 
 // needsRolledBackAssertion reports whether the row count of entry, a write that was rolled back, depends on

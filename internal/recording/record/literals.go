@@ -53,11 +53,7 @@ func (f *literalFinder) visitNode(node any) bool {
 }
 
 func (f *literalFinder) addLiteral(value *pg.Node, column *columnDefinition) {
-	constant := getConstant(value)
-	text := constant.GetSval().GetSval() + constant.GetFval().GetFval()
-	if integer := constant.GetIval(); integer != nil {
-		text = strconv.Itoa(int(integer.Ival))
-	}
+	text := formatConstant(getConstant(value))
 	if text != "" && column != nil {
 		f.literals = append(f.literals, literal{text: text, column: column})
 	}
@@ -105,6 +101,14 @@ func (f *literalFinder) resolveColumn(reference *pg.ColumnRef) (found *columnDef
 		}
 	}
 	return found
+}
+
+// formatConstant returns the text of a string or a number, and "" for any other constant and for nil.
+func formatConstant(constant *pg.A_Const) string {
+	if integer := constant.GetIval(); integer != nil {
+		return strconv.Itoa(int(integer.Ival))
+	}
+	return constant.GetSval().GetSval() + constant.GetFval().GetFval()
 }
 
 // getConstant returns the constant inside any casts, or nil.

@@ -32,6 +32,8 @@ type Schema struct {
 
 type columnName struct {
 	schema, table, column string
+	// qualifiedTable is the quoted name of the table with its schema.
+	qualifiedTable string
 	// isRootTable is false for a view and a partition, whose rows a statement can write under another name.
 	isRootTable bool
 }
@@ -128,13 +130,13 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 
 func loadColumnNames(ctx context.Context, database catalog.Querier) (map[Column]columnName, error) {
 	rows, _ := database.Query(ctx, `
-		SELECT c.oid, attnum, nspname::text, relname::text, attname::text, relkind IN ('r', 'p') AND NOT relispartition
+		SELECT c.oid, attnum, nspname::text, relname::text, attname::text, format('%I.%I', nspname, relname), relkind IN ('r', 'p') AND NOT relispartition
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 		WHERE relkind IN ('r', 'p', 'v', 'm') AND pgland.is_user_schema(nspname)`)
 	names := map[Column]columnName{}
 	var column Column
 	var name columnName
-	_, err := pgx.ForEachRow(rows, []any{&column.TableOID, &column.Number, &name.schema, &name.table, &name.column, &name.isRootTable}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&column.TableOID, &column.Number, &name.schema, &name.table, &name.column, &name.qualifiedTable, &name.isRootTable}, func() error {
 		names[column] = name
 		return nil
 	})

@@ -63,6 +63,37 @@ func (s *Schema) findSource(insert *pg.InsertStmt, column *columnDefinition, row
 	return syntax.ParseExpression(column.defaultSQL)
 }
 
+// mayComputeFromData reports whether the value that insert gives to returned can depend on a table in any row. insert can be nil.
+func (s *Schema) mayComputeFromData(insert *pg.InsertStmt, returned Column) bool {
+	column := s.columns[returned]
+	if insert == nil || column == nil || column.hasSequence {
+		return false
+	}
+	for rowIndex := range max(len(listValuesRows(insert)), 1) {
+		readsData := syntax.Contains(s.findSource(insert, column, rowIndex), func(node any) bool {
+			_, isSubquery := node.(*pg.SubLink)
+			_, isOpaque := s.classifyCall(node)
+			return isSubquery || isOpaque
+		})
+		if readsData {
+			return true
+		}
+	}
+	return false
+}
+
+// classifyCall looks up node in s.opaqueFunctions. Both results are false unless node
+// is a call, and for the built-in generators of keys, times and random values.
+func (s *Schema) classifyCall(node any) (mayWrite, isOpaque bool) {
+	call, _ := node.(*pg.FuncCall)
+	_, name := syntax.SplitName(call.GetFuncname())
+	if name == "nextval" || slices.Contains(arbitraryFunctions, name) || slices.Contains(clockFunctions, name) {
+		return false, false
+	}
+	mayWrite, isOpaque = s.opaqueFunctions[name]
+	return mayWrite, isOpaque
+}
+
 func (s *Schema) classifyExpression(expression *pg.Node) expressionKind {
 	var isArbitrary, isOpaque, readsData bool
 	syntax.Walk(expression, func(node any) bool {

@@ -6,11 +6,9 @@ package record
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -36,12 +34,14 @@ type unassertedValues struct {
 	texts         map[string]int
 	times         map[time.Duration]int
 	storedColumns map[columnName]int
+	// deletedColumns has those of storedColumns from whose table a later statement deleted a row.
+	deletedColumns map[columnName]bool
 }
 
 // parseUnasserted returns the declarations, and those of them that name nothing.
 func parseUnasserted(declarations []string, schema *Schema, entryCount int) (values *unassertedValues, unknown []string) {
 	values = &unassertedValues{
-		columns: map[Column]bool{}, numbers: map[int]bool{},
+		columns: map[Column]bool{}, numbers: map[int]bool{}, deletedColumns: map[columnName]bool{},
 		texts: map[string]int{}, times: map[time.Duration]int{}, storedColumns: map[columnName]int{},
 	}
 	for _, declaration := range declarations {
@@ -99,7 +99,7 @@ func (u *unassertedValues) checkSentValues(entry *Entry, root *pg.Node) error {
 	syntax.Walk(root, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.A_Const:
-			sentValues = append(sentValues, new(node.GetSval().GetSval()+node.GetFval().GetFval()))
+			sentValues = append(sentValues, new(formatConstant(node)))
 		case *pg.DoStmt:
 			body, _ := syntax.GetDoBlock(node)
 			sentValues = append(sentValues, &body)
@@ -119,33 +119,4 @@ func (u *unassertedValues) checkSentValues(entry *Entry, root *pg.Node) error {
 		}
 	}
 	return nil
-}
-
-// checkAssignments rejects a write that replaces a column whose stored value the client read without an
-// assertion. An ORM that saves a whole object would otherwise write an outdated value back.
-func (u *unassertedValues) checkAssignments(entry *Entry, root *pg.Node) error {
-	if len(u.storedColumns) == 0 {
-		return nil
-	}
-	relations := Analyze(entry.SQL).Relations
-	names := slices.SortedFunc(maps.Keys(u.storedColumns), func(first, second columnName) int { return strings.Compare(first.String(), second.String()) })
-	for _, assignment := range syntax.ListAssignments(root) {
-		for _, name := range names {
-			isAssigned := name.column == assignment.Column && (!name.isRootTable || slices.Contains(relations, name.table))
-			if isAssigned && !usesCurrentValue(assignment) && !readsClock(assignment.Value) {
-				return fmt.Errorf("it replaces %s, which statement %d read without an assertion, so it can overwrite a newer value; write only the columns that change",
-					name, u.storedColumns[name])
-			}
-		}
-	}
-	return nil
-}
-
-// usesCurrentValue reports whether the value of assignment refers to the assigned column of the existing row.
-func usesCurrentValue(assignment syntax.Assignment) bool {
-	return syntax.Contains(assignment.Value, func(node any) bool {
-		reference, _ := node.(*pg.ColumnRef)
-		qualifier, name := syntax.SplitName(reference.GetFields())
-		return name == assignment.Column && (qualifier == "" || qualifier == assignment.Qualifier)
-	})
 }

@@ -28,7 +28,12 @@ const drainSQL = `
 	  WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped) END
 	FROM pgland.drain_write_log($1)`
 
-const insertPrefix = "INSERT into "
+// Each key of a [Summary] begins with one of these prefixes.
+const (
+	InsertPrefix = "INSERT into "
+	UpdatePrefix = "UPDATE of "
+	DeletePrefix = "DELETE from "
+)
 
 // Summary has the writes of one statement and its triggers. A key is an
 // operation and a table, such as "UPDATE of public.accounts".
@@ -86,17 +91,17 @@ func Drain(ctx context.Context, connection *pgx.Conn, startTimes []int64) ([]Sum
 
 // CountInserts returns the number of rows that were inserted into the table with this quoted and qualified name.
 func (s Summary) CountInserts(tableName string) int64 {
-	return cmp.Or(s[insertPrefix+tableName], &Writes{}).RowCount
+	return cmp.Or(s[InsertPrefix+tableName], &Writes{}).RowCount
 }
 
 func (s Summary) addWrite(written *table, oldRow, newRow []byte) {
-	operation := "UPDATE of "
+	operation := UpdatePrefix
 	row := newRow
 	switch {
 	case oldRow == nil:
-		operation = insertPrefix
+		operation = InsertPrefix
 	case newRow == nil:
-		operation = "DELETE from "
+		operation = DeletePrefix
 		row = oldRow
 	}
 	writes := s[operation+written.Name]

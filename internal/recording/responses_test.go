@@ -1,0 +1,108 @@
+package recording_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestResponsesAfterTheLastWriteAreAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `ALTER TABLE accounts ADD CHECK (balance >= 0)`)
+	const read = `SELECT balance > 200 FROM accounts WHERE id = 2;`
+	for name, script := range map[string]string{
+		"a read-only transaction": `BEGIN;` + read + `COMMIT;`,
+		"an autocommit read":      read,
+		"a failed write":          `UPDATE accounts SET balance = balance - 200 WHERE id = 2;`,
+	} {
+		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id = 2`)
+		f.run(name, func(_ *testing.T, b *testBranch) {
+			b.runPsql(laterWrite + script)
+			b.requireStaleRead(`UPDATE accounts SET balance = 500 WHERE id = 2`, "statement 2")
+		})
+	}
+}
+
+func TestErrorMessageIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.run("another message with the same SQLSTATE", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`DO $$ BEGIN RAISE '%', (SELECT coalesce(note, 'can''t pay 100%') FROM accounts WHERE id = 2); END $$;` + laterWrite)
+		b.requireStaleRead(`UPDATE accounts SET note = 'account frozen' WHERE id = 2`, "another error message")
+	})
+	f.run("a message with a generated value", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`DO $$ BEGIN RAISE 'request %', gen_random_uuid(); END $$;` + laterWrite)
+		b.requireRemedy(1, "--unasserted 1")
+		b.land(model.DraftOptions{Unasserted: []string{"1"}})
+	})
+}
+
+func TestReturnedDefaultOfAUserFunctionIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `SET ROLE app;
+		CREATE FUNCTION get_balance() RETURNS bigint LANGUAGE sql AS 'SELECT balance FROM accounts WHERE id = 1';
+		CREATE FUNCTION generate_token() RETURNS uuid LANGUAGE sql AS 'SELECT gen_random_uuid()';
+		CREATE TABLE invoices (amount bigint DEFAULT get_balance(), token uuid DEFAULT generate_token())`)
+	f.run("a function that reads a table", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN; INSERT INTO invoices DEFAULT VALUES RETURNING amount; COMMIT;`)
+		b.requireStaleRead(`UPDATE accounts SET balance = 500 WHERE id = 1`, "now has the row (500)")
+	})
+	f.run("a function that generates a value", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`INSERT INTO invoices DEFAULT VALUES RETURNING token;`)
+		b.requireRemedy(1, "--unasserted invoices.token")
+		b.land(model.DraftOptions{Unasserted: []string{"invoices.token"}})
+	})
+}
+
+func TestOverwriteOfAnUnassertedColumnRequiresLiteral(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `CREATE FUNCTION save_balance(bigint) RETURNS void LANGUAGE sql AS 'UPDATE accounts SET balance = $1 WHERE id = 1'`)
+	const read = "SELECT * FROM accounts WHERE id = 1 \\gset\n"
+	options := model.DraftOptions{Unasserted: []string{"accounts.balance"}}
+	for _, test := range []struct {
+		name, script    string
+		statementNumber int
+	}{
+		{"CASE", `UPDATE accounts SET balance = CASE WHEN id = 1 THEN :balance ELSE balance END WHERE id = 1;`, 2},
+		{"COALESCE", `UPDATE accounts SET balance = coalesce(:balance, balance) WHERE id = 1;`, 2},
+		{"a condition with now()", `UPDATE accounts SET balance = CASE WHEN now() IS NOT NULL THEN :balance END WHERE id = 1;`, 2},
+		{"a function", `SELECT save_balance(:balance);`, 2},
+		{"a function in an update", `UPDATE accounts SET note = save_balance(:balance)::text WHERE id = 2;`, 2},
+		{"a delete and an insert", `DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, :balance);`, 3},
+	} {
+		f.run(test.name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(read+test.script), "ERROR")
+			b.requireRemedy(test.statementNumber, "can overwrite a newer value", options)
+			b.propose(model.DraftOptions{Unasserted: options.Unasserted, Literal: []int{test.statementNumber}})
+		})
+	}
+	f.run("a relative update, another column and a new row land", func(t *testing.T, b *testBranch) {
+		b.runPsql(read + `UPDATE accounts SET balance = (balance + 5)::bigint, note = 'a' WHERE id = 1; INSERT INTO accounts VALUES (300, 0);`)
+		f.Exec(t, `UPDATE accounts SET balance = 500 WHERE id = 1`)
+		b.land(options)
+		require.Equal(t, "505", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
+	})
+}
+
+func TestReturnedEpochRequiresLiteral(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const read = "SELECT extract(epoch FROM now())::bigint AS epoch \\gset\n"
+	f.run("unchanged", func(_ *testing.T, b *testBranch) {
+		b.runPsql(read + `INSERT INTO samples (id, amount) VALUES (1, :epoch);`)
+		b.requireRemedy(2, "it sends back")
+		b.propose(model.DraftOptions{Literal: []int{2}})
+	})
+	f.run("after arithmetic in the client", func(t *testing.T, b *testBranch) {
+		connection := b.connect()
+		epoch := queryInteger(t, connection, `SELECT extract(epoch FROM now())::bigint`)
+		execute(t, connection, `INSERT INTO samples (id, amount) VALUES (1, $1)`, epoch+3600)
+		require.Empty(t, b.getDraft(model.DraftOptions{}).Problems)
+		t.Skip("expected failure: a constant that the client computed from a returned time requires no --literal")
+	})
+}
