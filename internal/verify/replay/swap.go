@@ -3,7 +3,6 @@ package replay
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -18,7 +17,6 @@ const (
 	shadowPrefix    = "pgland_shadow."
 	shadowJobs      = shadowPrefix + "jobs"
 	shadowRelations = shadowPrefix + "relations"
-	shadowRewrites  = shadowPrefix + "rewrites"
 	operationSQL    = `CASE WHEN l.ctid IS NULL THEN 'INSERT' WHEN c.ctid IS NULL THEN 'DELETE' ELSE 'UPDATE' END`
 )
 
@@ -28,18 +26,17 @@ type shadowCopy struct{ copy, live *table }
 // ResolveSwaps applies the changes of shadow tables, and returns the others. If the
 // transaction swaps tables, CheckLanding must be called next.
 //
-// It omits the updates with which pgland rewrites swapped rows. They must change no value, so the model
-// would otherwise differ from the primary at the next swap or in the final comparison.
+// It omits the updates with which pgland rewrites swapped rows, and fails if they change a value.
 func (d *Database) ResolveSwaps(ctx context.Context, changes []commitlog.Change) (resolved []commitlog.Change, err error) {
 	if d.swappedJobID != "" {
 		return nil, fmt.Errorf("shadow job %s swapped its tables without a verdict", d.swappedJobID)
 	}
-	isRewrite := slices.ContainsFunc(changes, func(change commitlog.Change) bool {
-		return change.Table == shadowRewrites && change.Operation == commitlog.Update
-	})
+	changes, err = d.resolveRewrite(ctx, changes)
+	if err != nil {
+		return nil, fmt.Errorf("check the writes after a swap: %w", err)
+	}
 	for _, change := range changes {
 		switch {
-		case isRewrite && change.Operation == commitlog.Update:
 		case !strings.HasPrefix(change.Table, shadowPrefix):
 			resolved = append(resolved, change)
 		case change.Table == shadowRelations && change.Operation == commitlog.Insert && change.New.GetColumn("kind").Value == "table":
@@ -69,17 +66,22 @@ func isPlaceholder(change commitlog.Change) bool {
 	return change.New.GetColumn("pgland_marker").Value == "0"
 }
 
-// createCopy relies on the model being a physical copy, with the same OIDs.
+// findTableName relies on the model being a physical copy, with the same OIDs.
+func (d *Database) findTableName(ctx context.Context, oid string) (name string, err error) {
+	err = d.session.QueryRow(ctx, `SELECT name FROM checker.tables WHERE oid::text = $1`, oid).Scan(&name)
+	return name, err
+}
+
 func (d *Database) createCopy(ctx context.Context, jobID, liveOID string) error {
-	var liveName string
-	if err := d.session.QueryRow(ctx, `SELECT name FROM checker.tables WHERE oid::text = $1`, liveOID).Scan(&liveName); err != nil {
+	liveName, err := d.findTableName(ctx, liveOID)
+	if err != nil {
 		return err
 	}
 	live := d.tables[liveName]
 	copied := *live
 	copied.Name = fmt.Sprintf("%scopy_%s_%s", shadowPrefix, jobID, liveOID)
 	d.tables[copied.Name], d.copies[jobID] = &copied, append(d.copies[jobID], shadowCopy{&copied, live})
-	_, err := d.session.Exec(ctx, fmt.Sprintf(`CREATE UNLOGGED TABLE %s AS SELECT %s FROM %s WITH NO DATA; ALTER TABLE %[1]s ADD PRIMARY KEY (%[4]s)`,
+	_, err = d.session.Exec(ctx, fmt.Sprintf(`CREATE UNLOGGED TABLE %s AS SELECT %s FROM %s WITH NO DATA; ALTER TABLE %[1]s ADD PRIMARY KEY (%[4]s)`,
 		copied.Name, strings.Join(live.Columns, ", "), live.Name, strings.Join(live.KeyColumns, ", ")))
 	return err
 }

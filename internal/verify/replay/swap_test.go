@@ -56,15 +56,3 @@ func TestCheckSwap(t *testing.T) {
 		require.Contains(t, fmt.Sprint(outcome.SwappedCounts), swap.expectedCounts)
 	}
 }
-
-func TestOnlyTheUpdatesOfARewriteAreOmitted(t *testing.T) {
-	update := commitlog.Change{Table: "public.items", Operation: commitlog.Update}
-	insert := commitlog.Change{Table: "public.items", Operation: commitlog.Insert}
-	resolveChanges := func(changes ...commitlog.Change) []commitlog.Change {
-		resolved, err := (&Database{}).ResolveSwaps(t.Context(), changes)
-		require.NoError(t, err)
-		return resolved
-	}
-	require.Equal(t, []commitlog.Change{update, insert}, resolveChanges(update, insert))
-	require.Equal(t, []commitlog.Change{insert}, resolveChanges(update, insert, commitlog.Change{Table: shadowRewrites, Operation: commitlog.Update}))
-}
