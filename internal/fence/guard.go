@@ -120,7 +120,7 @@ func (g *Guard) StartFence(ctx context.Context, batch *pgx.Batch, fence Fence) e
 		current.timeout *= relaxedFenceFactor
 	}
 	if g.runner.ObserveFence != nil {
-		current.finishObservation = g.runner.ObserveFence()
+		current.finishObservation = g.runner.ObserveFence(fence)
 	}
 	g.fence = current
 	g.hasStartedFence = true

@@ -60,7 +60,7 @@ type Options struct {
 	// Load may be nil.
 	Load Load
 	// ObserveFence, if set, is called before every fence, and its result after it.
-	ObserveFence func() (finish func())
+	ObserveFence func(Fence) (finish func())
 }
 
 // Runner holds what the guarded transactions on one primary share. It is safe for

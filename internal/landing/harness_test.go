@@ -106,7 +106,7 @@ func startFixture(t testing.TB, database *installtest.Database) *fixture {
 	f := &fixture{Database: database, t: t, store: store.New(pool, logger), customer: pgtest.Connect(t, database.AppURL), beforeFence: func() {}, feedPause: &consumer.pause}
 	fences := fence.NewRunner(fence.Options{
 		Limits: generousLimits, Database: pool,
-		ObserveFence: func() func() {
+		ObserveFence: func(fence.Fence) func() {
 			f.beforeFence()
 			return func() {}
 		},

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pgland/pgland/internal/fence"
 	"github.com/pgland/pgland/model"
 )
 
@@ -38,7 +39,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return result
 }
 
-func (m *metrics) startFenceTimer() (stop func()) {
+func (m *metrics) startFenceTimer(fence.Fence) (stop func()) {
 	timer := prometheus.NewTimer(m.fenceSeconds)
 	return func() { timer.ObserveDuration() }
 }

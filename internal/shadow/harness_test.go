@@ -134,9 +134,10 @@ func startLeader(t *testing.T, database *installtest.Database, serviceURL string
 	return f
 }
 
+// isMirrorRunningSQL does not open the sequence of an ended job, which the cleanup can be dropping.
 const isMirrorRunningSQL = `EXISTS (SELECT FROM (SELECT * FROM pgland_shadow.mirrors ORDER BY job_id DESC LIMIT 1) newest
-	WHERE start_id = abs(pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id)))
-	  AND EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job_id AND transaction_id IS NULL))`
+	WHERE CASE WHEN EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job_id AND transaction_id IS NULL AND secret_hash <> '')
+	  THEN start_id = abs(pg_sequence_last_value(to_regclass('pgland_shadow.state_' || job_id))) END)`
 
 // isReadySQL is true if the newest job's next fence is its swap.
 const isReadySQL = isMirrorRunningSQL + ` OR EXISTS (SELECT FROM pgland_shadow.relations JOIN pgland_shadow.jobs ON id = job_id
@@ -148,7 +149,12 @@ func (f *fixture) requireMirror() {
 	f.Exec(f.t, `CREATE FUNCTION read_any(sql text) RETURNS void LANGUAGE plpgsql STABLE AS 'BEGIN EXECUTE sql; END'`)
 }
 
-func (f *fixture) observeFence() (observeEnd func()) {
+// observeFence calls the hooks only for a landing's fences, which are all exclusive.
+// Those of a rewrite run in background goroutines, concurrently with the test.
+func (f *fixture) observeFence(started fence.Fence) (observeEnd func()) {
+	if !started.IsExclusive {
+		return func() {}
+	}
 	callOnce := func(hook *func(), condition string) {
 		if call := *hook; call != nil && f.queryText(condition) == "true" {
 			*hook = nil
