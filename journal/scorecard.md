@@ -36,3 +36,16 @@ The warm-up was half a report long, and so overestimated the capacity. It is now
 
 The first version also compared saturated loads with and without pgland's triggers, for the target of 90%. In twelve runs, the hot row's ratio was 62 to 124%, and its
 rate without pgland 2,860 to 4,640 writes/s. Five seconds cannot resolve a difference of 10%, so that step was removed.
+
+The small scorecard first required a landing in each part. On two cores of a machine with a load average of 150, one run of three had its credit of 250 rows refused for `contention`, and
+a report's login timed out. Both are assertions about time, so it now accepts them.
+
+## The first comparison
+
+[The benchmarks](../docs/benchmarks.md#figures) have the table. Only the medians from `land` to verdict differ by more than the runs' range: 135 to 1,068 ms became 69 to 88 with one
+submitter, and 62 to 84 became 41 to 48 on the hot row. Two questions remain open.
+
+- The hot row's p99.9 was 261 to 710 ms in `single`, the first and lightest part, and at most 48 ms in `burst`. At 36,000 writes/s with `hot-row` first, it stalled for 0.7 to 1.1 s about 15 to 19 s
+  after the load's start, in six runs of six. One run on four shared cores, with pgland installed and no proposal, stalled for 508 ms at that same time. So the start of the load may cause it. A control without pgland
+  was overloaded throughout, and showed nothing. Run `--quiet 30s` on an idle machine before changing the warm-up.
+- We chose 80 s for `large` from a rehearsal of 33 s, which `large-change` makes before the load starts. Under load it took 44 to 59 s, so no landing had more than 36 s. The comparison thus says nothing about the swap or its cleanup.

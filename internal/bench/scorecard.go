@@ -45,7 +45,7 @@ type Scorecard struct {
 	// a Rate that PostgreSQL does not sustain without pgland.
 	Rate       float64 `json:"rate"`
 	LowersRate bool    `json:"lowers_rate"`
-	// IgnoresTimes checks no latency and no lock wait, and requires a landing in each part instead.
+	// IgnoresTimes checks no latency and no lock wait. Each part then needs a landing, or a refusal for contention.
 	IgnoresTimes bool `json:"ignores_times"`
 
 	// AccountCount is the size of the dataset. That of "large" and "backfill" has LargeRowCount accounts.
@@ -92,7 +92,7 @@ func NewSmallScorecard() Scorecard {
 		IgnoresTimes:        true,
 		AccountCount:        10_000,
 		LargeRowCount:       32_000,
-		CreditRowCount:      250,
+		CreditRowCount:      100,
 		SingleProposalCount: 3,
 		HotRowProposalCount: 3,
 		BurstSize:           5,

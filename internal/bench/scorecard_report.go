@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/verify"
 	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/model"
 )
 
 // ScorecardReport is the result of RunScorecard.
@@ -86,7 +87,9 @@ func (r *ScorecardReport) getResultError() (err error) {
 		}
 		failures = append(failures, part.Proposals.Failures...)
 		landedCount := part.getFigures().LandedCount
-		if r.Scorecard.IgnoresTimes && (part.IsUnfinished || landedCount == 0 && part.ValidCount > 0) {
+		// A slow machine causes these refusals.
+		contentionCount := part.getFigures().RefusalCounts[model.ReasonContention]
+		if r.Scorecard.IgnoresTimes && (part.IsUnfinished || landedCount+contentionCount == 0 && part.ValidCount > 0) {
 			failures = append(failures, fmt.Sprintf("%s: %d of %d valid proposals landed, and %d were unfinished", part.Name, landedCount, part.ValidCount, part.Proposals.UnfinishedCount))
 		}
 	}

@@ -106,7 +106,12 @@ func (r *scorecardRunner) startBackground(ctx context.Context) error {
 	var group errgroup.Group
 	r.stopBackground = func() error {
 		cancel()
-		return group.Wait()
+		err := group.Wait()
+		// A report's login can time out on a saturated machine.
+		if r.report.Scorecard.IgnoresTimes && errors.Is(err, context.DeadlineExceeded) {
+			return nil
+		}
+		return err
 	}
 	_, err := startReportsAndDDL(ctx, &group, r.target, largeReportSQL)
 	return err

@@ -125,3 +125,14 @@ func TestLongestScorecardTableHasUnder2000Characters(t *testing.T) {
 	text := report.FormatText()
 	assert.Less(t, len(text), 2000, text)
 }
+
+func TestSmallScorecardAcceptsOnlyRefusalsForContention(t *testing.T) {
+	t.Parallel()
+	valid := workload.Proposal{Class: workload.ClassMedium, Expected: workload.ExpectLanded}
+	for reason, isAccepted := range map[model.Reason]bool{"": true, model.ReasonContention: true, model.ReasonOverwrite: false} {
+		part := &ScorecardPart{Name: partCredit}
+		part.addOutcomes([][]workload.Proposal{{valid}}, []outcome{newOutcome(valid, reason)})
+		report := ScorecardReport{Scorecard: NewSmallScorecard(), Groups: []*ScorecardGroup{{Parts: []*ScorecardPart{part}}}}
+		assert.Equal(t, isAccepted, report.Err() == nil, "reason %q", reason)
+	}
+}
