@@ -16,6 +16,7 @@ For 400,000 narrow rows on three cores of a busy machine, landing took 2.6, 2.4 
 - `session_replication_role` disables triggers. Switching them in `pg_trigger` would invalidate customers' plans at each batch, so only `ALWAYS` and `REPLICA` triggers get that.
 - It starts after the old files are dropped. The table can double, and that space was then already checked. The job's log trigger is gone too.
 - My first version failed on the queue's own write guard. The checker took the rewrite for a probe's writes without a verdict, which only the fault suite showed.
+- The first correction made the checker omit every update of a rewrite's transaction. A rewrite that reverted a customer's update then went undetected if the row was updated again. The checker now compares each rewritten row with its model.
 
 ## Consumers by time
 
