@@ -63,3 +63,6 @@ The corpus figure comes from a throwaway program, not from the benchmark. It reh
 `traffic.sql`, and executed each again without a commit. The six are `sweep_fee_account`, `recompute_merchant_volumes`, `compute_fee_taxes`,
 `compute_tax_by_function`, `purge_oldest_orders` and `delete_expired_tokens`. The corpus does not get their directives, so they count as misses.
 The memory figure is from `go test ./internal/overwrite -run MemoryIsBounded -v -overwrite.rows 10000000`.
+
+An independent tester, a model that had read only the manual, predicted 49 of 50 verdicts. The other was a lost write:
+`SET n = 105 WHERE n IN (SELECT n FROM a WHERE n > 0)` counted as naming the old value. The other side of an equality may now not read the same table.

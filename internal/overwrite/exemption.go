@@ -21,6 +21,8 @@ type Update struct {
 	// IsOldValue reports whether a reference is to Column in the updated row.
 	IsOldValue    func(*pg.ColumnRef) bool
 	IsBuiltinCall func(*pg.FuncCall) bool
+	// MayReadTable reports whether a column reference or a subquery can have a value of the updated table.
+	MayReadTable func(node any) bool
 }
 
 // IsExempt reports whether the author has said how to treat the current value: the statement
@@ -78,7 +80,7 @@ func (u Update) namesOldValue(condition *pg.Node) bool {
 		return slices.Contains(equalityKinds, node.Kind) && isEqualityOperator(node.Name) &&
 			(u.equatesOldValue(node.Lexpr, node.Rexpr) || node.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY && u.equatesOldValue(node.Rexpr, node.Lexpr))
 	case *pg.SubLink:
-		return node.SubLinkType == pg.SubLinkType_ANY_SUBLINK && isEqualityOperator(node.OperName) && u.equatesOldValue(node.Testexpr, nil)
+		return node.SubLinkType == pg.SubLinkType_ANY_SUBLINK && isEqualityOperator(node.OperName) && u.equatesOldValue(node.Testexpr, node.Subselect)
 	}
 	return false
 }
@@ -91,20 +93,18 @@ func isEqualityOperator(name []*pg.Node) bool {
 	return operator == "" || operator == "="
 }
 
-// equatesOldValue reports whether operand is the old value, its text or a row that has it, and other does not have it.
+// equatesOldValue reports whether operand is the old value, its text or a row that has it, and other cannot be
+// read from the updated table. Otherwise the condition could hold for any current value.
 func (u Update) equatesOldValue(operand, other *pg.Node) bool {
 	_, typeName := syntax.SplitName(operand.GetTypeCast().GetTypeName().GetNames())
 	if typeName == "text" {
 		operand = operand.GetTypeCast().Arg
 	}
-	hasOldValue := false
-	syntax.Walk(other, func(node any) bool {
-		reference, isReference := node.(*pg.ColumnRef)
-		hasOldValue = hasOldValue || isReference && u.IsOldValue(reference)
-		_, hasOwnNames := node.(*pg.SelectStmt)
-		return !hasOwnNames
+	mayBeCurrent := syntax.Contains(other, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		return isCall && !u.IsBuiltinCall(call) || u.MayReadTable(node)
 	})
-	return !hasOldValue && (u.isOldValue(operand) || slices.ContainsFunc(operand.GetRowExpr().GetArgs(), u.isOldValue))
+	return !mayBeCurrent && (u.isOldValue(operand) || slices.ContainsFunc(operand.GetRowExpr().GetArgs(), u.isOldValue))
 }
 
 func (u Update) isOldValue(node *pg.Node) bool {
