@@ -86,7 +86,7 @@ func TestRecordsLand(t *testing.T) {
 		assert.Contains(t, output, "101|rolled back")
 		assert.Contains(t, output, "app|app")
 		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
-		source := b.land(b.omitRolledBackReads(3, 16)) // Statement 16 calls random().
+		source := b.land(b.omitRolledBackReads(3))
 		assert.NotContains(t, source, "pg_catalog")
 		assert.Equal(t, "(1,105,) (2,100,) (3,102,) (4,100,) (5,99,) (6,101,)",
 			f.queryText(t, `SELECT string_agg(a::text, ' ' ORDER BY id) FROM accounts a WHERE id <= 7`))
@@ -172,11 +172,10 @@ func TestRecordsLand(t *testing.T) {
 		assert.Equal(t, `{1,3,3,4}`, f.queryText(t, `SELECT array_agg(note ORDER BY id) FROM marks WHERE id > 100`))
 	})
 
-	f.run("a read of new and stored keys requires --unasserted", func(t *testing.T, b *testBranch) {
+	f.run("a read of new rows does not assert their keys", func(t *testing.T, b *testBranch) {
 		b.runPsql(`INSERT INTO items (order_id, name) SELECT min(id), 'new' FROM orders; SELECT * FROM items ORDER BY id;`)
 		f.Exec(t, `SELECT nextval('items_id_seq') FROM generate_series(1, 100)`)
-		b.requireRemedy(2, "--unasserted items.id")
-		b.land(model.DraftOptions{Unasserted: []string{"items.id"}})
+		b.land()
 		assert.Equal(t, "1", f.queryText(t, `SELECT count(*) FROM items WHERE name = 'new'`))
 	})
 

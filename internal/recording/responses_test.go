@@ -15,7 +15,6 @@ func TestResponsesAfterTheLastWriteAreAsserted(t *testing.T) {
 	const read = `SELECT balance > 200 FROM accounts WHERE id = 2;`
 	for name, script := range map[string]string{
 		"a read-only transaction": `BEGIN;` + read + `COMMIT;`,
-		"an autocommit read":      read,
 		"a failed write":          `UPDATE accounts SET balance = balance - 200 WHERE id = 2;`,
 	} {
 		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id = 2`)

@@ -10,16 +10,15 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// omitRolledBackReads requires that the problems outside omittedNumbers are expectedCount reads after rolled-back writes, and returns their remedy.
-func (b *testBranch) omitRolledBackReads(expectedCount int, omittedNumbers ...int) (options model.DraftOptions) {
+// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, and returns their remedy.
+func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.DraftOptions) {
 	b.t.Helper()
-	options.Omit = omittedNumbers
 	for _, problem := range b.getDraft(options).Problems {
 		require.Contains(b.t, problem.Cause, "read after a write that was rolled back")
 		require.Contains(b.t, problem.Cause, fmt.Sprint("--omit ", problem.Statement))
 		options.Omit = append(options.Omit, problem.Statement)
 	}
-	require.Len(b.t, options.Omit[len(omittedNumbers):], expectedCount)
+	require.Len(b.t, options.Omit, expectedCount)
 	return options
 }
 

@@ -160,6 +160,7 @@ func (s *session) addEntry(entry *record.Entry) error {
 		s.client.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: pgerrcode.Warning, Message: "pgland cannot replay this statement: " + entry.Problem})
 	}
 	if !entry.IsWrite && len(s.transaction.entries) == 0 {
+		entry.IsAutocommitRead = s.server.TxStatus == 'I' && entry.Failure == nil
 		return s.storeNow(entry)
 	}
 	s.transaction.entries = append(s.transaction.entries, entry)

@@ -60,8 +60,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 	b.parseOptions(len(entries))
 	b.locateWrites(entries)
 	b.write(nil, formatHeader(options))
-	// A response after the last write is asserted too, because the client may have skipped a write because of it.
-	for _, entry := range entries {
+	for _, entry := range removeTrailingReads(entries) {
 		b.addProblem(entry, b.addEntry(entry))
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
 		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
@@ -81,6 +80,15 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 		return model.Draft{Problems: b.problems}, nil
 	}
 	return model.Draft{Source: b.text.String()}, b.steps
+}
+
+// removeTrailingReads omits the queries with which a client verifies its result. A trailing
+// transaction block or failed write stays, because its responses may have prevented a write.
+func removeTrailingReads(entries []*Entry) []*Entry {
+	for len(entries) > 0 && entries[len(entries)-1].IsAutocommitRead {
+		entries = entries[:len(entries)-1]
+	}
+	return entries
 }
 
 func (b *builder) parseOptions(entryCount int) {

@@ -52,6 +52,8 @@ type Entry struct {
 	FollowsRolledBackWrite bool `json:"follows_rolled_back_write,omitempty"`
 	// RolledBackRead means the same in the stored records of earlier releases.
 	RolledBackRead json.RawMessage `json:"rolled_back_read,omitempty"`
+	// IsAutocommitRead is true for a read outside a transaction block.
+	IsAutocommitRead bool `json:"is_autocommit_read,omitempty"`
 	// IsClockReading is true for a query that reads the clock and no data. The file omits it.
 	IsClockReading bool `json:"is_clock_reading,omitempty"`
 	// StartedAt is the branch's clock before the statement, in Unix microseconds. It is 0 in a record without Writes.
