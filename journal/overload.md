@@ -45,3 +45,7 @@ The marker query also ran between the last round and the fence, and planned a ha
 ## Not done
 
 The trigger's own cost and the repair's cost for each key are unchanged. Customers can be more than a second behind before the triggers are removed, which breaks P5.
+
+`pgland-bench scorecard --parts large --rate 28000 --quiet 3s --large-deadline 125s --branch-dir /dev/shm` had no verdict in any of three alternating runs of either version on 32 cores.
+Customers' p99.9 was 38, 42 and 118 ms at 154f3cf, and 34 ms in each run at d9579f8. Staging finished in all six. Each then repeated "repairing the last rows" for 8 to 10 s,
+followed by a fence that the watchdog interrupted for a waiting customer. The next step is therefore the repair's convergence.

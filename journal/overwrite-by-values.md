@@ -66,3 +66,10 @@ The memory figure is from `go test ./internal/overwrite -run MemoryIsBounded -v 
 
 An independent tester, a model that had read only the manual, predicted 49 of 50 verdicts. The other was a lost write:
 `SET n = 105 WHERE n IN (SELECT n FROM a WHERE n > 0)` counted as naming the old value. The other side of an equality may now not read the same table.
+
+## The recorded verdicts of the old cases
+
+The cases' verdicts were recorded from the new rule, and are model-labelled. An independent model tester read the 470 that had changed, replayed 15 through
+the command line, and found nine that land although they were labelled refused. The test fixture had not loaded the administrators' declarations, so a declared
+column refused them. With that fixed, 19 labels changed to "lands". The tester also doubts eight cases in which a constant replaces a new row's value
+by exactly the rehearsed amount. The rule allows that.

@@ -108,8 +108,7 @@ func (f *Fixture) BindLanding(newest *rehearsal.Rehearsal, baseline overwrite.Ba
 	f.t.Helper()
 	program, err := execution.NewProgram(newest.Program.File, newest.Program.Catalog)
 	require.NoError(f.t, err)
-	program.Overwrites.Analysis = newest.Evidence.Overwrites
-	program.Overwrites.Baseline = baseline
+	require.NoError(f.t, program.Overwrites.Prepare(f.t.Context(), f.Session.GetConnection(), newest.Evidence.Overwrites, baseline))
 	program.OldestRunningXID = oldestRunningXID
 	return program
 }
