@@ -66,9 +66,6 @@ linters:
         - name: context-as-argument
           arguments:
             - allowTypesBefore: "*testing.T,testing.TB"
-        - name: file-length-limit
-          arguments:
-            - max: 400
   exclusions:
     rules:
       # A deferred Close runs after the result is decided.

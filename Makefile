@@ -35,7 +35,7 @@ endif
 
 # The long differential run. Example: make differential DIFFERENTIAL_FLAGS=-differential.plan=shadow
 differential: prerequisites
-	go test -count 1 -v -timeout 12h ./internal/differential -differential.cases=20000 -differential.seed=$$(date +%s)000 \
+	go test -count 1 -v -timeout 12h ./internal/testing/differential -differential.cases=20000 -differential.seed=$$(date +%s)000 \
 		-differential.workers=$$((($$(nproc) * 3 + 3) / 4)) $(DIFFERENTIAL_FLAGS)
 
 # The long fault run, about half an hour. Example: make faults FAULT_FLAGS="--seed 2 --patroni"

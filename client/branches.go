@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/model"
 )
 

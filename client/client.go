@@ -31,7 +31,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/pgland/pgland/internal/config/cafile"
+	"github.com/pgland/pgland/internal/base/cafile"
 )
 
 // Defaults for the zero values in [Config].

@@ -25,7 +25,7 @@ import (
 )
 
 // These tests script the faults of a network and a server. The tests of
-// internal/api run this client against real servers.
+// internal/interfaces/api run this client against real servers.
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {
 	t.Helper()

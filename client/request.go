@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pgland/pgland/internal/clock"
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/model"
 )
 

@@ -16,7 +16,7 @@ an exclusive pair finds what an earlier pair left behind.
 
 One option was to compute validity afterwards, by replaying each refused proposal at its commit
 point. That needs a second implementation of the drift and overwrite rules, so it was not built.
-Instead, validity holds by construction: the four rules atop `internal/workload/generator.go`. A test
+Instead, validity holds by construction: the four rules atop `internal/testing/workload/generator.go`. A test
 executes 600 proposals before and after customer traffic, in two different orders, and requires equal
 row counts. The cost is that no valid proposal's row count drifts at all, so the benchmark never
 exercises the margin of the 10% limit.

@@ -7,7 +7,7 @@ holder of a missing row then needs one of them. Groups of rows were also polled 
 
 ## Options
 
-`go test ./internal/fence -run '^$' -bench BusyRows -benchtime 40x`: 32 customers make transfers between two of 48 rows, and
+`go test ./internal/engine/fence -run '^$' -bench BusyRows -benchtime 40x`: 32 customers make transfers between two of 48 rows, and
 a fence locks all 48. Each cell is the share of 40 fences that committed, in one run on a shared 32-core machine.
 
 | Transfers/s, commit time | Before | Poll all groups at once | Also wait for committing holders | Also lock in order if that wait times out (chosen) |

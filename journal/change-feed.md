@@ -19,7 +19,7 @@ creation waits for open transactions, `idle_session_timeout` before streaming, `
 
 The feed is a WAL sender, so `synchronous_standby_names = '*'` counts it, and Patroni sets that value while no
 standby is available. A feed that acknowledged what it had read would release customers' commits that no standby
-has. It therefore acknowledges only what a majority and the [required standbys](bug-feed-as-synchronous-standby.md) have flushed.
+has. It therefore acknowledges only what a majority and the [required standbys](bugs/feed-as-synchronous-standby.md) have flushed.
 
 ## Throughput
 
@@ -134,4 +134,4 @@ marks its subtransactions as streamed. The abort record then calls pgoutput's `s
 being created. The feed's limit of 256 kB made that easy to reach, and a landing's rollback is such a transaction.
 
 A test reproduces the crash at the same address. It needs the large write in the top-level transaction, and a small one in a
-subtransaction. My first attempt had them the other way round, and passed. [bug-feed-start-crash.md](bug-feed-start-crash.md) has the fix.
+subtransaction. My first attempt had them the other way round, and passed. [bugs/feed-start-crash.md](bugs/feed-start-crash.md) has the fix.

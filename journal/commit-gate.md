@@ -8,7 +8,7 @@ must not wait for a transaction that stays open for a second, and must not break
 
 ## The three candidates under load
 
-`go test ./internal/bench -run '^$' -bench Fence -benchtime 100x`, three times in a row, so the mechanisms
+`go test ./internal/testing/bench -run '^$' -bench Fence -benchtime 100x`, three times in a row, so the mechanisms
 alternate. Each cell has the three runs. The load is the reference mix at **10,000 writes/s**, a sixth
 of the reference rate, on 40,000 accounts, with two standbys (quorum commit), `fsync=off` and
 PostgreSQL 18.6. The 32-core machine was shared (load average 26 to 94), so the shares and counts are
@@ -151,7 +151,7 @@ A built-in trigger function cannot replace `pass_gate`: none takes a lock that a
 `CREATE CONSTRAINT TRIGGER` accepts only `FOR EACH ROW`, but the executor defers any trigger whose
 `pg_trigger` row says so. `pgland.defer_gate_trigger()` sets the two flags with a catalog write, and a
 `DELETE ... WHERE false` then queues the event. That is undocumented behaviour, which the tests of
-`internal/install` check on PostgreSQL 17 and 18. A dump loses the flags. The trigger then fires at the first
+`internal/cluster/install` check on PostgreSQL 17 and 18. A dump loses the flags. The trigger then fires at the first
 write, which is the statement gate above: safe, but slower to acquire. `pgland doctor` reports it, and
 `pgland init`, which a restored database needs anyway, repairs it.
 
@@ -176,7 +176,7 @@ every writer; and weak table locks use the per-backend fast path.
 
 - A prepared transaction holds the gate until it ends, and a logical replication worker holds it from its first
   write. That is safe, but landings that need the gate wait for it. So did a transaction that ran
-  [`SET CONSTRAINTS ALL IMMEDIATE`](bug-immediate-constraints-hold-gate.md).
+  [`SET CONSTRAINTS ALL IMMEDIATE`](bugs/immediate-constraints-hold-gate.md).
 - A security-restricted operation cannot queue a deferred event. For `CREATE` and `REFRESH MATERIALIZED VIEW`
   the event trigger takes the ticket beforehand, at no cost to other statements. A write from an index
   expression during `CREATE INDEX` or `ANALYZE`, which takes a function falsely declared `IMMUTABLE`, still fails.

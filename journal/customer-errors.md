@@ -59,7 +59,7 @@ state of the row, as an expected failure. The error itself has no test, because 
 
 ### Every row
 
-This was removed again, because it [kept restarted nodes closed](bug-subtransaction-overflow.md).
+This was removed again, because it [kept restarted nodes closed](bugs/subtransaction-overflow.md).
 
 Locking first is also incompatible with retries: a customer that waits for a released subtransaction's lock waits for the
 top-level ID, and a rollback to a savepoint does not wake it. Landings therefore use the rejected option now. A recursive

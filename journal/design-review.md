@@ -24,11 +24,11 @@ code and true documentation.
 | Kind | Instances | Now | Kept fixed by |
 | --- | --- | --- | --- |
 | A wait that a context can end | 20 copies of one `select` | `clock.Sleep` | |
-| SQLSTATEs | pgland's codes in three packages, four copies of the extraction, two lists of transient classes | `internal/sqlstate` | |
+| SQLSTATEs | pgland's codes in three packages, four copies of the extraction, two lists of transient classes | `internal/base/sqlstate` | |
 | The current timeline | Four copies in Go | `primary.TimelineSQL` | |
-| Loading a CA file | Three copies | `internal/config/cafile` | |
+| Loading a CA file | Three copies | `internal/base/cafile` | |
 | Parsing an expression | Two copies | `syntax.ParseExpression` | |
-| Tests' query helpers | Copies in five packages | `internal/pgtest` | |
+| Tests' query helpers | Copies in five packages | `internal/testing/pgtest` | |
 | Thousands separators | Written by hand | A library that was already linked | |
 | Unused declarations | Two write rates, a role filter, a commit time, the seal's flag for time, and seven more | Removed | `TestExportedDeclarationsAreUsed` |
 | Directives for linters that do not run | 30 | Removed | |
@@ -37,7 +37,7 @@ code and true documentation.
 | Metaphors and non-verbs as function names | 18, such as `absorb`, `chargeRead` and `learnTables` | Renamed | |
 | A switch without its reason | `allow_shared_network` | Commented | |
 | The package table | Incomplete | Rewritten as a total order | `TestImportsFollowTheDocumentedOrder` |
-| Links, paths, flags, settings and metrics in the manual | Metrics and installed objects stood on several pages. | Each stands once. | The other tests in `internal/conventions` |
+| Links, paths, flags, settings and metrics in the manual | Metrics and installed objects stood on several pages. | Each stands once. | The other tests in `internal/testing/conventions` |
 | A no-break space in TOML was reported as `Â` | One | The message names it. | `TestLoadNamesTheLineOfEveryError` |
 
 One merge changed behaviour. The API's list of transient errors lacked class 58, so an I/O error on the

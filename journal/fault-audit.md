@@ -366,7 +366,7 @@ My own tests used some of the 10 cores during every run. Every run that was star
 | --- | --- | --- | --- | --- | --- | --- |
 | dcf12dc | 402 | 83 | 1,855 of 1,862 | 35 | 33 to 53 (1) | passed |
 | dcf12dc | 414 | 4 | | | | Stopped, because it overloaded the cores that it shared with seed 402 |
-| f7959bc | 305 | 83 | 1,918 of 1,926 | 29 | 32 to 53 (1) | passed. Its last 10 faults ran beside the whole test suite. One large probe was [refused](bug-comparison-timeout.md). |
+| f7959bc | 305 | 83 | 1,918 of 1,926 | 29 | 32 to 53 (1) | passed. Its last 10 faults ran beside the whole test suite. One large probe was [refused](bugs/comparison-timeout.md). |
 | b5deb46 | 142 | 22 | | | | **Three waits of 3 minutes for a swap or a failpoint.** Stopped unvalidated, for lack of time. |
 | 14d383e | 414 | 72 | | | | **One wait of 3 minutes for `landing_after_early_steps`.** Stopped unvalidated, for lack of time. |
 
@@ -380,7 +380,7 @@ I did not change those limits: they protect customers, and no time remained for 
 
 ## The three remaining seeds
 
-A model that also wrote [one fix](bug-retry-penalty-starved-landings.md) ran these one after another, with the same options and an unchanged suite. Each had 10 of 32 cores, and other tests used the rest.
+A model that also wrote [one fix](bugs/retry-penalty-starved-landings.md) ran these one after another, with the same options and an unchanged suite. Each had 10 of 32 cores, and other tests used the rest.
 A script read the open proposals from the primary every 10 s. Every run that was started is listed.
 
 | Commit | Seed | Faults | CPU pressure in %: median (highest) | Longest fault | Valid ones landed | Swaps | Wait in ms (undecided) | Result |

@@ -56,7 +56,7 @@ at the same 15 to 18 s, and smaller ones about 9 s before and after. The load's 
 
 ## Waits
 
-Each transaction of a landing, including its warm-up and its dry run, waited up to a second for the row queues to reach their usual length ([bug-hot-row-backlog.md](bug-hot-row-backlog.md)). Long transactions also waited for old writers.
+Each transaction of a landing, including its warm-up and its dry run, waited up to a second for the row queues to reach their usual length ([bugs/hot-row-backlog.md](bugs/hot-row-backlog.md)). Long transactions also waited for old writers.
 Both waits are deleted. The queue's length is one more condition of the single wait that follows a charged fence.
 
 That wait too ran into its limit, because the usual state [came from the idle time before the load](overload.md#the-usual-state).

@@ -45,7 +45,7 @@ call of one also turns the comparison on.
 
 ## Cost
 
-`go test ./internal/seal -bench Loop` runs 5,000 updates by key in a loop. These are the milliseconds from the first lock to
+`go test ./internal/engine/seal -bench Loop` runs 5,000 updates by key in a loop. These are the milliseconds from the first lock to
 the finished footprint, on a shared machine, six alternating runs:
 
 | | Median | Range |

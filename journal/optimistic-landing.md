@@ -59,7 +59,7 @@ and asked. Floating-point sums are excluded, because subtraction does not undo a
 ## What an independent review found
 
 A model that had not written the code read it and reproduced each of these with a test. They are now in
-`internal/landing/constructs_test.go`.
+`internal/engine/landing/constructs_test.go`.
 
 | Defect | Cause | Fix |
 | --- | --- | --- |

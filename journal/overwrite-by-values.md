@@ -54,7 +54,7 @@ trigger makes any constant pass.
 
 | Measure | Result |
 | --- | --- |
-| The earlier tests' 1,204 executions, now in `internal/overwrite/testdata/cases` | 459 went from landing to refusal, and 11 the other way. The new verdicts were recorded from the new rule. |
+| The earlier tests' 1,204 executions, now in `internal/engine/overwrite/testdata/cases` | 459 went from landing to refusal, and 11 the other way. The new verdicts were recorded from the new rule. |
 | Corpus proposals that need a new directive | 6 of 302 (2%), the same as with the prototype. The last corpus benchmark of the earlier rule refused 3 (1%). |
 | Columns at risk in their reports | None in 131, one in 139, more in 32 |
 | Heap of the recorder for 10 million writes, without a database | 531 MiB in a rehearsal, and 289 MiB in a landing besides the baseline |
@@ -62,7 +62,7 @@ trigger makes any constant pass.
 The corpus figure comes from a throwaway program, not from the benchmark. It rehearsed each proposal on the initial data, ran 5,000 transactions of
 `traffic.sql`, and executed each again without a commit. The six are `sweep_fee_account`, `recompute_merchant_volumes`, `compute_fee_taxes`,
 `compute_tax_by_function`, `purge_oldest_orders` and `delete_expired_tokens`. The corpus does not get their directives, so they count as misses.
-The memory figure is from `go test ./internal/overwrite -run MemoryIsBounded -v -overwrite.rows 10000000`.
+The memory figure is from `go test ./internal/engine/overwrite -run MemoryIsBounded -v -overwrite.rows 10000000`.
 
 An independent tester, a model that had read only the manual, predicted 49 of 50 verdicts. The other was a lost write:
 `SET n = 105 WHERE n IN (SELECT n FROM a WHERE n > 0)` counted as naming the old value. The other side of an equality may now not read the same table.

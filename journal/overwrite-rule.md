@@ -42,7 +42,7 @@ Its 117th case was a miss: a relative update inside `CASE` counted as a read for
 cases (446 overwrites) had neither a miss nor a false refusal.
 
 A second property test varies the key, partitions, upserts, triggers, migrations and the time zone. Its oracle also knows only what each write means.
-`go test ./internal/execution -run AcrossSchemas -rapid.checks 5000 -v` prints its false refusals.
+`go test ./internal/engine/execution -run AcrossSchemas -rapid.checks 5000 -v` prints its false refusals.
 
 ## Open
 

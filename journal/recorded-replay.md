@@ -56,7 +56,7 @@ on the same sequence, is rejected: the spare keys that kept their order would di
 
 PostgreSQL 18, on three cores of a busy machine.
 
-`go test ./internal/recording -run RandomPrograms -recording.seed 10000 -recording.cases 2000`, divided among five processes, took 44 minutes.
+`go test ./internal/generate/recording -run RandomPrograms -recording.seed 10000 -recording.cases 2000`, divided among five processes, took 44 minutes.
 It compares each landing with the same client program on a database without pgland. One template in seven is deliberately hard to replay.
 
 | Outcome | Cases |

@@ -32,7 +32,7 @@ The transaction updates the `pg_trigger` row of `pgland_write` before the statem
 
 Transition tables have no tuple IDs, and statement triggers do not fire in the order of the writes. Linking the versions of a row by value is ambiguous when a value returns to an earlier one. The statement trigger is therefore used only where no linking is needed: on a table that one statement writes directly, and nothing else does. Partitions, inheritance, writes by triggers and functions, and tables that several statements write keep the row trigger. A property test compares the two on random proposals.
 
-`go test ./internal/execution -run '^$' -bench Capture -benchtime 40x` also includes both switches, the counts, the audit and sending every row to the server. It ran at a load average of 40, so the medians are high. Each cell has the least and the median time in µs a row.
+`go test ./internal/engine/execution -run '^$' -bench Capture -benchtime 40x` also includes both switches, the counts, the audit and sending every row to the server. It ran at a load average of 40, so the medians are high. Each cell has the least and the median time in µs a row.
 
 | PostgreSQL | Plain | `RETURNING` into a temporary table | Statement trigger | Row trigger |
 | --- | --- | --- | --- | --- |

@@ -48,7 +48,7 @@ plaintext, and a landing now deletes those of tables with row security before it
 Copying the unlogged captured rows after the commit would cost nothing under lock, but a crash between the two
 would leave a landing without old values. So the landing inserts them itself.
 
-`go test ./internal/landing -run '^$' -bench RowLog -benchtime 100x` alternates landings with and without
+`go test ./internal/engine/landing -run '^$' -bench RowLog -benchtime 100x` alternates landings with and without
 them. These are ratios of median fences, for updates of cold rows of 120 bytes, on a shared machine at a load of 40 to 55 on 32 cores:
 
 | Encoding | 1 row | 50 rows | 1,000 rows |

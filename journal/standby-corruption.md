@@ -41,7 +41,7 @@ Patroni started it.
 | Set-up | Corrupt |
 | --- | --- |
 | Patroni 3.0.2 | 4 of 4 |
-| Patroni 3.0.2, with `internal/devcluster/create_replica.sh` | 0 of 2 |
+| Patroni 3.0.2, with `internal/dev/devcluster/create_replica.sh` | 0 of 2 |
 | Patroni 4.1.4 | 0 of 4 |
 
 Patroni 4.0.9 and 4.1.3 began to skip crash recovery if `backup_label` exists. The script protects

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/tomlfile"
 	"github.com/pgland/pgland/internal/branch/host"
-	"github.com/pgland/pgland/internal/config"
-	"github.com/pgland/pgland/internal/config/tomlfile"
-	"github.com/pgland/pgland/internal/nodeagent"
+	"github.com/pgland/pgland/internal/cluster/nodeagent"
+	"github.com/pgland/pgland/internal/control/config"
 )
 
 // commentedKeyPattern matches the "#" of a commented key or section. Prose has a space after it.

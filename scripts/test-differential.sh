@@ -18,5 +18,5 @@ for version in 17 18; do
 	fi
 	echo "Differential test on PostgreSQL $version"
 	# The test builds pgland itself, so Go's test cache would miss a change of the program.
-	PGLAND_POSTGRES_BIN=$directory go test -count 1 -timeout 60m ./internal/differential -differential.seed="${version}000" "$@"
+	PGLAND_POSTGRES_BIN=$directory go test -count 1 -timeout 60m ./internal/testing/differential -differential.seed="${version}000" "$@"
 done

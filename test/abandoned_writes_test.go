@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 // abandonRequest delays the write of request behind a row lock on table, and lets it run after its server has died.

@@ -22,11 +22,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

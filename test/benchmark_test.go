@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/testing/bench"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 // This test is not parallel, because another cluster would add to its customers' latency.

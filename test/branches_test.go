@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/internal/base/process"
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/model"
 )
 

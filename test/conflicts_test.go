@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/testing/checker"
 	"github.com/pgland/pgland/model"
 )
 
@@ -123,7 +123,7 @@ func TestProposalsUnderConflictingWrites(t *testing.T) {
 	h := newConfiguredHarness(t, "scheduler.contention_timeout = '5s'")
 	h.execute(conflictSchemaSQL)
 	require.NoError(t, h.Install(h.ctx))
-	h.startChecker(verify.DefaultProbeInterval)
+	h.startChecker(checker.DefaultProbeInterval)
 
 	ctx, stopCustomers := context.WithCancel(h.ctx)
 	var customers sync.WaitGroup

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
 	"github.com/pgland/pgland/model"
 )
 

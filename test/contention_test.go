@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/scheduler"
+	"github.com/pgland/pgland/internal/control/scheduler"
 	"github.com/pgland/pgland/model"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/faults"
-	"github.com/pgland/pgland/internal/verify"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/faults"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 // runFaults injects each kind once, under a light load.
@@ -29,7 +29,7 @@ func runFaults(t *testing.T, usesPatroni bool, kinds ...string) {
 			Seed: seed, WriteRate: writeRate, AuthorCount: 1,
 			// On two cores they triple a run's time. shadow_test.go has their faults of the database.
 			SkipsLargeProbes: !slices.Contains(kinds, "pause_server"),
-			Checker: verify.Config{
+			Checker: checker.Config{
 				MaxCustomerWait: maxCustomerWait, SampleInterval: sampleInterval, ReadInterval: readInterval,
 				MinLandingCount: len(kinds), MinCustomerWriteRate: writeRate / 20,
 			},

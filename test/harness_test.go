@@ -19,12 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/devcluster"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/faults"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/receiver"
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/dev/devcluster"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/dev/receiver"
+	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/faults"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -51,8 +51,8 @@ SELECT 'credit' AS idempotency_key, jsonb_build_object('to', 'a@example.com', 's
 )
 
 var (
-	maxCustomerWait = selectByCPUCount(verify.DefaultMaxCustomerWait, time.Second)
-	sampleInterval  = selectByCPUCount(verify.DefaultSampleInterval, 30*time.Millisecond)
+	maxCustomerWait = selectByCPUCount(checker.DefaultMaxCustomerWait, time.Second)
+	sampleInterval  = selectByCPUCount(checker.DefaultSampleInterval, 30*time.Millisecond)
 	// On two busy cores even one UPDATE can take longer than the default fence.
 	longFenceTOML = selectByCPUCount("", "scheduler.fence_timeout = '250ms'")
 )
@@ -76,7 +76,7 @@ type harness struct {
 	ctx      context.Context
 	api      *client.Client
 	database *pgxpool.Pool
-	checker  *verify.Checker
+	checker  *checker.Checker
 }
 
 // newHarness runs only the first of two servers, with the given PGLAND_FAILPOINTS.
@@ -108,7 +108,7 @@ func startHarness(t *testing.T, options devcluster.Options, serverTOML string, f
 	h := &harness{Cluster: cluster, t: t, ctx: ctx, api: api, database: pgtest.NewPool(t, cluster.GetDatabaseURL())}
 	t.Cleanup(h.logProposalsOnFailure)
 	h.execute(schemaSQL)
-	require.NoError(t, verify.CreateProbeTables(ctx, cluster.GetDatabaseURL()))
+	require.NoError(t, checker.CreateProbeTables(ctx, cluster.GetDatabaseURL()))
 	require.NoError(t, cluster.Install(ctx))
 	require.NoError(t, cluster.Servers[1].Stop(ctx))
 	h.restartServer(failpoints...)
@@ -166,10 +166,10 @@ func (h *harness) startServer(server *devcluster.Process, failpoints ...string) 
 // startChecker returns after the first probe has landed and a customer has written.
 func (h *harness) startChecker(probeInterval time.Duration) {
 	h.t.Helper()
-	config := verify.Config{MaxCustomerWait: maxCustomerWait, SampleInterval: sampleInterval, ReadInterval: min(readInterval, probeInterval), ProbeInterval: probeInterval, SettleTimeout: waitTimeout}
+	config := checker.Config{MaxCustomerWait: maxCustomerWait, SampleInterval: sampleInterval, ReadInterval: min(readInterval, probeInterval), ProbeInterval: probeInterval, SettleTimeout: waitTimeout}
 	faults.SetAddresses(&config, h.Cluster)
 	var err error
-	h.checker, err = verify.Start(h.ctx, config)
+	h.checker, err = checker.Start(h.ctx, config)
 	require.NoError(h.t, err)
 	h.t.Cleanup(func() { require.NoError(h.t, h.checker.Close()) })
 	h.waitForSQL("SELECT EXISTS (SELECT FROM pgland.verdicts WHERE confirmed AND state = 'landed')")
@@ -177,7 +177,7 @@ func (h *harness) startChecker(probeInterval time.Duration) {
 }
 
 // finishChecker starts every server that is not running, and validates the run.
-func (h *harness) finishChecker() *verify.Report {
+func (h *harness) finishChecker() *checker.Report {
 	h.t.Helper()
 	for _, server := range h.Servers {
 		require.NoError(h.t, server.Resume())
@@ -192,7 +192,7 @@ func (h *harness) finishChecker() *verify.Report {
 
 // requireVerdictOf requires a clean report without a defect, and with one a
 // violation of promise that mentions evidence.
-func (h *harness) requireVerdictOf(defect string, promise verify.Promise, evidence string) {
+func (h *harness) requireVerdictOf(defect string, promise checker.Promise, evidence string) {
 	h.t.Helper()
 	report := h.finishChecker()
 	if defect == "" {

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 const (
@@ -200,7 +200,7 @@ func TestLockWaitSamplerFindsAnIdleAndABusyBlocker(t *testing.T) {
 			tasks.Go(func() { _, _ = customer.Exec(t.Context(), `UPDATE accounts SET balance = 3`) })
 			require.Eventually(t, func() bool {
 				longest, _, _ := sampler.findLongestWait()
-				return longest > verify.DefaultMaxCustomerWait
+				return longest > checker.DefaultMaxCustomerWait
 			}, waitTimeout, pollInterval)
 		})
 	}

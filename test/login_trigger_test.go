@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/declaration"
-	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/control/declaration"
 	"github.com/pgland/pgland/model"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/testing/checker"
 	"github.com/pgland/pgland/model"
 )
 
@@ -55,9 +55,9 @@ func TestUnreplicatedLandingIsNeitherReportedNorReleased(t *testing.T) {
 		landing.requireOutcome(h.t, "")
 		switch defect {
 		case "defect_no_majority":
-			h.requireVerdictOf(defect, verify.PromiseOneVerdict, "was reported as landed")
+			h.requireVerdictOf(defect, checker.PromiseOneVerdict, "was reported as landed")
 		default:
-			h.requireVerdictOf(defect, verify.PromiseEffects, "before a majority")
+			h.requireVerdictOf(defect, checker.PromiseEffects, "before a majority")
 		}
 		if defect == "" {
 			require.EqualValues(h.t, 105, h.queryInteger("SELECT balance FROM accounts WHERE id = 1"))
@@ -88,7 +88,7 @@ func TestLandingEqualsExecutionAtItsCommitPoint(t *testing.T) {
 		}
 		stopCustomer()
 		require.NoError(h.t, customer.Wait())
-		h.requireVerdictOf(defect, verify.PromiseSerialResult, "new rows of public.totals")
+		h.requireVerdictOf(defect, checker.PromiseSerialResult, "new rows of public.totals")
 	})
 }
 
@@ -127,7 +127,7 @@ func TestReadersSeeAllOfALandingOrNone(t *testing.T) {
 		time.Sleep(observationTime)
 		require.NoError(h.t, h.Servers[0].Resume())
 		h.startLanding(creditSource, h.rehearse(creditSource)).requireOutcome(h.t, "")
-		h.requireVerdictOf(defect, verify.PromiseAtomicity, "reader on")
+		h.requireVerdictOf(defect, checker.PromiseAtomicity, "reader on")
 	})
 }
 
@@ -163,7 +163,7 @@ func TestStoppedServerDoesNotBlockCustomers(t *testing.T) {
 		require.NoError(h.t, h.Servers[0].Resume())
 		require.NoError(h.t, customer.Wait())
 		landing.requireOutcome(h.t, "")
-		h.requireVerdictOf(defect, verify.PromiseCustomerWait, "blocked customer")
+		h.requireVerdictOf(defect, checker.PromiseCustomerWait, "blocked customer")
 		require.EqualValues(h.t, 106, h.queryInteger("SELECT balance FROM accounts WHERE id = 1"))
 	})
 }

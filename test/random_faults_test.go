@@ -19,11 +19,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/failpoint"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/sqlstate"
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -156,7 +156,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	waitUntil := func(isTrue func() bool) {
 		for ; !isTrue(); time.Sleep(waitSampleInterval / 4) {
 			longest, description, _ := sampler.findLongestWait()
-			require.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
+			require.LessOrEqual(t, longest, checker.DefaultMaxCustomerWait, description)
 		}
 	}
 	random := rand.New(rand.NewPCG(*faultSeed, uint64(lastID)))
@@ -204,7 +204,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	longest, description, waitCount := sampler.findLongestWait()
 	t.Logf("seed %d: %d faults, %d landings, %d statements, %d waits; the longest took %s: %s",
 		*faultSeed, faultCount, landingCount, traffic.statementCount.Load(), waitCount, longest, description)
-	assert.LessOrEqual(t, longest, verify.DefaultMaxCustomerWait, description)
+	assert.LessOrEqual(t, longest, checker.DefaultMaxCustomerWait, description)
 	assert.Zero(t, h.queryInteger(`SELECT count(*) FROM members WHERE points <> CASE WHEN id <= $1 THEN $2 ELSE 0 END`, lastID, landingCount))
 	assert.Zero(t, h.queryInteger(`SELECT (SELECT sum(balance) FROM members)::bigint - (SELECT count(*) FROM visits)`))
 	assert.Positive(t, faultCount)

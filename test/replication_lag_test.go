@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
 	"github.com/pgland/pgland/model"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/receiver"
+	"github.com/pgland/pgland/internal/dev/receiver"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

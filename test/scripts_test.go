@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
 	"github.com/pgland/pgland/model"
 )
 

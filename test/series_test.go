@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/verify"
+	"github.com/pgland/pgland/internal/testing/checker"
 	"github.com/pgland/pgland/model"
 )
 
@@ -67,7 +67,7 @@ func TestSeriesAppliesEachKeyOnceThroughACrashAndAFailover(t *testing.T) {
 	h.execute("CREATE TRIGGER needs_key_check BEFORE UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")
 	h.startChecker(singleProbe)
 	id := h.rehearse(source)
-	h.checker.RecordSeries(verify.ExpectedSeries{ID: id, Table: "public.wallets", KeyColumn: "id", KeyCount: seriesRowCount})
+	h.checker.RecordSeries(checker.ExpectedSeries{ID: id, Table: "public.wallets", KeyColumn: "id", KeyCount: seriesRowCount})
 	h.restartServer("landing_after_commit=kill")
 	landing := h.startLanding(source, id)
 	h.waitForFailpoint()
@@ -105,7 +105,7 @@ func TestCheckerFindsRepeatedAndSkippedKeysOfASeries(t *testing.T) {
 	h.createWallets()
 	h.startChecker(singleProbe)
 	id := h.rehearse(batchWallets + "-- pgland:drift 100%\nUPDATE wallets SET points = points + 1 WHERE id <> 7")
-	h.checker.RecordSeries(verify.ExpectedSeries{ID: id, Table: "public.wallets", KeyColumn: "id", KeyCount: seriesRowCount})
+	h.checker.RecordSeries(checker.ExpectedSeries{ID: id, Table: "public.wallets", KeyColumn: "id", KeyCount: seriesRowCount})
 	h.landWithReason(id, "")
 	err := h.finishChecker().Err()
 	require.ErrorContains(t, err, "keys again")

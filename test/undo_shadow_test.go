@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/failpoint"
+	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/model"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/auth"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/receiver"
+	"github.com/pgland/pgland/internal/control/auth"
+	"github.com/pgland/pgland/internal/dev/receiver"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/auth"
-	"github.com/pgland/pgland/internal/devcluster/devclustertest"
-	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/control/auth"
+	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/internal/branch/branchbench"
-	"github.com/pgland/pgland/internal/proposal"
+	"github.com/pgland/pgland/internal/sql/proposal"
 )
 
 func newBranchesCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/devcluster"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/dev/devcluster"
+	"github.com/pgland/pgland/internal/testing/bench"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 // addClusterFlags adds the flags that describe the cluster which useTarget starts.

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/tools/txtar"
 
-	"github.com/pgland/pgland/internal/bench"
+	"github.com/pgland/pgland/internal/testing/bench"
 )
 
 const corpusDescription = `Land the proposals of each application directory under its traffic, on a new development

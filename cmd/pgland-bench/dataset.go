@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 const maxDatasetBytes = 1 << 40

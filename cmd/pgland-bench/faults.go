@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/clock"
-	"github.com/pgland/pgland/internal/devcluster"
-	"github.com/pgland/pgland/internal/faults"
-	"github.com/pgland/pgland/internal/verify"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/dev/devcluster"
+	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/faults"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 const (
@@ -110,7 +110,7 @@ func newCheckCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		ctx, api := command.Context(), client.GetEnvironmentConfig()
 		if prepares {
-			return verify.CreateProbeTables(ctx, getDatabaseURL())
+			return checker.CreateProbeTables(ctx, getDatabaseURL())
 		}
 		options.DatabaseURL, options.Checker.AdminURL = getDatabaseURL(), getDatabaseURL()
 		options.Checker.ServerURLs, options.Checker.Token = strings.Split(api.URL, ","), api.Token

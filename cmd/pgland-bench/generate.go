@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 func newGenerateCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/bench"
+	"github.com/pgland/pgland/internal/testing/bench"
 )
 
 // rowCountUnit makes the dataset's account and customer counts whole numbers.

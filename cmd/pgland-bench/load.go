@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/version"
+	"github.com/pgland/pgland/internal/base/version"
 )
 
 func main() {

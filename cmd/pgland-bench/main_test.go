@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/testing/bench"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/bench/chart"
+	"github.com/pgland/pgland/internal/testing/bench"
+	"github.com/pgland/pgland/internal/testing/bench/chart"
 )
 
 func newPlotCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pgland/pgland/internal/bench"
-	"github.com/pgland/pgland/internal/workload"
+	"github.com/pgland/pgland/internal/testing/bench"
+	"github.com/pgland/pgland/internal/testing/workload"
 )
 
 const runDescription = `Run a scenario and print its figures. It starts a development cluster and removes

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pgland/pgland/internal/bench"
+	"github.com/pgland/pgland/internal/testing/bench"
 )
 
 const scorecardDescription = `Run the main workloads on three nodes under the reference load, verify their results, and print

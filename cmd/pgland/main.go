@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/pgland/pgland/internal/cli"
+	"github.com/pgland/pgland/internal/interfaces/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

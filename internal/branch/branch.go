@@ -12,8 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/hostapi"
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 

@@ -19,15 +19,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/host"
-	"github.com/pgland/pgland/internal/cli"
-	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/cluster/primary"
+	"github.com/pgland/pgland/internal/interfaces/cli"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

@@ -24,9 +24,9 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/hostapi"
-	"github.com/pgland/pgland/internal/clock"
-	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/model"
 )
 

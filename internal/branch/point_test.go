@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 // repetitionCount allows for a heartbeat of the host, whose commit flushes the WAL.

@@ -18,13 +18,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
 	"github.com/pgland/pgland/internal/branch/host"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 // startProcess runs `pgland branch-host` in a copy of the test binary. See TestMain.

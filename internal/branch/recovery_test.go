@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/duration"
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
-	"github.com/pgland/pgland/internal/config/duration"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/branchtest"
-	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 const serverIdentitySQL = "SELECT pg_postmaster_start_time()::text"

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 func TestServerWaitsOnlyBrieflyForASilentHost(t *testing.T) {

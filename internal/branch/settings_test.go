@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch/branchtest"
-	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/install/installtest"
-	"github.com/pgland/pgland/internal/pgtest"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 func TestBranchHasTheSettingsAndTheLockTableOfThePrimary(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/pgland/pgland/internal/postgres"
+	"github.com/pgland/pgland/internal/base/postgres"
 )
 
 func main() {

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/branch"
-	"github.com/pgland/pgland/internal/execution"
-	"github.com/pgland/pgland/internal/install"
-	"github.com/pgland/pgland/internal/primary"
-	"github.com/pgland/pgland/internal/proposal"
-	"github.com/pgland/pgland/internal/rehearsal"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/primary"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/pgland/pgland/internal/branch/host"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/pgtest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 // DirectoryVariable names a directory for the hosts' data, such as a btrfs or

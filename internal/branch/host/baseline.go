@@ -10,9 +10,9 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
-	"github.com/pgland/pgland/internal/clock"
 )
 
 //go:embed write_log.sql

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/duration"
+	"github.com/pgland/pgland/internal/base/httpserver"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/config/duration"
-	"github.com/pgland/pgland/internal/httpserver"
 )
 
 // Defaults of the fields of [Config] with the same names.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 

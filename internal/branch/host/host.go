@@ -22,13 +22,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/httpserver"
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/replica"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/clock"
-	"github.com/pgland/pgland/internal/httpserver"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/cluster/primary"
 )
 
 const (

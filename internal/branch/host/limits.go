@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/clock"
 )
 
 const (

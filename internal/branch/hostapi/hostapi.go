@@ -21,7 +21,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/config/cafile"
+	"github.com/pgland/pgland/internal/base/cafile"
 	"github.com/pgland/pgland/model"
 )
 

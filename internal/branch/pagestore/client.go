@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pgland/pgland/internal/process"
+	"github.com/pgland/pgland/internal/base/process"
 )
 
 // allowOtherArgument lets the PostgreSQL account use the mount of a root process.

@@ -14,9 +14,9 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/clock"
-	"github.com/pgland/pgland/internal/postgres"
 	"github.com/pgland/pgland/model"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/clock"
 	"github.com/pgland/pgland/model"
 )
 

@@ -35,11 +35,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/clock"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/model"
 )
 

@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch/storage"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/process"
 )
 
 const (

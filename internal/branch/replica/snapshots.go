@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/process"
 )
 
 const (

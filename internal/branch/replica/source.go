@@ -11,9 +11,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/primary"
+	"github.com/pgland/pgland/internal/cluster/primary"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/clock"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch/storage"
 	"github.com/pgland/pgland/internal/branch/wal"
-	"github.com/pgland/pgland/internal/postgres"
-	"github.com/pgland/pgland/internal/process"
 )
 
 // standby is a server in recovery.

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/pgland/pgland/internal/sqlstate"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 )
 
 const (

@@ -1,0 +1,145 @@
+package primary
+
+// Why Confirm is a proof:
+//
+//  1. A transaction becomes visible only after its commit record is in the WAL,
+//     so a marker record that is written later on the same connection follows
+//     every commit that the connection has seen.
+//  2. A standby flushes a prefix of the WAL. One that has the marker has all of
+//     those commits.
+//  3. A synchronous commit of the marker that returns without a warning reached
+//     the standbys that the HA manager chooses from. PostgreSQL reports a
+//     cancelled wait as success with a warning.
+//  4. Those standbys can be fewer than a majority, so the flush positions are
+//     checked as well. That also covers the moment after a reload in which a
+//     session sees synchronous_standby_names and commits do not yet wait.
+//  5. Every step uses the caller's connection. A connection never outlives its
+//     server process, so all positions belong to one history.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/base/failpoint"
+)
+
+const (
+	// confirmTimeout bounds Confirm for a caller without an earlier deadline.
+	confirmTimeout = 10 * time.Second
+	// The flush positions are polled at intervals that double between these.
+	minFlushPollInterval = 250 * time.Microsecond
+	maxFlushPollInterval = 20 * time.Millisecond
+
+	warningRecorderKey = "pgland.warning_recorder"
+)
+
+// markerQuery writes a WAL record in a transaction with an ID. PostgreSQL does
+// not wait for standbys at the commit of any other transaction.
+const markerQuery = `
+SELECT pg_logical_emit_message(true, 'pgland.confirm', ''),
+       current_setting('synchronous_standby_names'),
+       set_config('synchronous_commit', 'on', true),
+       set_config('client_min_messages', 'warning', true)`
+
+// warningRecorder holds the last warning of a connection.
+type warningRecorder struct{ lastWarning *pgconn.Notice }
+
+func installWarningRecorder(config *pgconn.Config) {
+	config.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
+		conn.CustomData()[warningRecorderKey] = &warningRecorder{}
+		return nil
+	}
+	config.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		recorder, isInstalled := conn.CustomData()[warningRecorderKey].(*warningRecorder)
+		if isInstalled && notice.SeverityUnlocalized == "WARNING" {
+			recorder.lastWarning = notice
+		}
+	}
+}
+
+// Confirm returns nil only if every transaction that conn has seen or committed
+// so far is durable on a majority of the database nodes and will survive a
+// failover. It usually takes one round trip and gives up after 10 s. The reads
+// run first in that round trip, so it also covers what they see. A write among them
+// needs its own BEGIN and COMMIT, or its locks are held while the standbys answer.
+//
+// conn must come from this Pool, be logged in as the service role, and be
+// outside a transaction. After an error, what conn has seen may or may not
+// survive: read it again on a new connection before the next call.
+func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.QueuedQuery) error {
+	if failpoint.IsEnabled("defect_no_majority") {
+		return conn.SendBatch(ctx, &pgx.Batch{QueuedQueries: reads}).Close()
+	}
+	timeoutError := fmt.Errorf("%w: the standbys did not acknowledge within %s", ErrNoQuorum, confirmTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, confirmTimeout, timeoutError)
+	defer cancel()
+
+	// A connection of an earlier primary is closed, so it cannot succeed below.
+	node, _ := p.GetNode()
+	mark := historyMark{timeline: node.Timeline}
+	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, &mark.number)
+	for interval := minFlushPollInterval; err == nil && !quorum.hasFlushed(markerLSN); interval = min(2*interval, maxFlushPollInterval) {
+		if err = quorum.checkStandbys(); err == nil {
+			time.Sleep(interval)
+			quorum, err = scanQuorum(conn.QueryRow(ctx, quorumQuery))
+		}
+	}
+	if err == nil {
+		if p.history != nil {
+			p.history.raiseMark(mark)
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.confirmedTimeline = max(p.confirmedTimeline, node.Timeline)
+		return nil
+	}
+	if errors.Is(context.Cause(ctx), timeoutError) {
+		err = timeoutError
+	}
+	return fmt.Errorf("confirm replication: %w", err)
+}
+
+// commitMarker commits a marker synchronously and reads the flush positions
+// after it, in one round trip. It sets number if the Pool has a history.
+func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.QueuedQuery, number *int64) (markerLSN LSN, quorum Quorum, err error) {
+	recorder, isInstalled := conn.PgConn().CustomData()[warningRecorderKey].(*warningRecorder)
+	if !isInstalled {
+		return 0, Quorum{}, errors.New("conn does not come from a primary.Pool")
+	}
+	if conn.PgConn().TxStatus() != 'I' {
+		return 0, Quorum{}, errors.New("conn is inside a transaction")
+	}
+	recorder.lastWarning = nil
+
+	var settingBeforeCommit string
+	batch := pgx.Batch{QueuedQueries: slices.Clone(reads)}
+	batch.Queue("BEGIN")
+	if p.history != nil {
+		batch.Queue(numberQuery).QueryRow(func(row pgx.Row) error { return row.Scan(number) })
+	}
+	batch.Queue(markerQuery).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&markerLSN, &settingBeforeCommit, nil, nil)
+	})
+	batch.Queue("COMMIT")
+	batch.Queue(quorumQuery).QueryRow(func(row pgx.Row) (err error) {
+		quorum, err = scanQuorum(row)
+		return err
+	})
+	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+		return 0, Quorum{}, err
+	}
+	if warning := recorder.lastWarning; warning != nil {
+		return 0, Quorum{}, fmt.Errorf("%w: the synchronous commit returned the warning %q", ErrNoQuorum, warning.Message)
+	}
+	// A reload can change the setting during the commit, so both values count.
+	if err := checkSettings(settingBeforeCommit, quorum.ClusterSize); err != nil {
+		return 0, Quorum{}, err
+	}
+	return markerLSN, quorum, checkSettings(quorum.SynchronousStandbyNames, quorum.ClusterSize)
+}

@@ -1,0 +1,148 @@
+package declaration_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/control/declaration"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+func TestMain(m *testing.M) {
+	pgtest.Main(m)
+}
+
+const schemaSQL = `
+	CREATE TABLE accounts (id int PRIMARY KEY, removed int, balance int, "Note" text);
+	ALTER TABLE accounts DROP removed;
+	CREATE TABLE history (id int PRIMARY KEY, note text);
+	CREATE FUNCTION get_fee(account accounts) RETURNS int LANGUAGE sql AS 'SELECT 1';
+	CREATE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+	RESET ROLE;
+	CREATE EVENT TRIGGER record_login ON login EXECUTE FUNCTION on_login()`
+
+// newDeclaredDatabase returns a database with one declaration of each object type, and an administrator's connection.
+func newDeclaredDatabase(t *testing.T) (*installtest.Database, *pgx.Conn) {
+	t.Helper()
+	database := installtest.NewDatabase(t, schemaSQL)
+	admin := database.Connect(t)
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.Overwrite, `Accounts."Note"`))
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.AuditTable, "history"))
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.LockIndependent, "get_fee"))
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.HarmlessLoginTrigger, "record_login"))
+	return database, admin
+}
+
+func listExpiredObjects(t *testing.T, admin *pgx.Conn) (objects []string) {
+	t.Helper()
+	declarations, err := declaration.List(t.Context(), admin)
+	require.NoError(t, err)
+	require.Len(t, declarations, 4)
+	for _, entry := range declarations {
+		if entry.IsExpired {
+			objects = append(objects, entry.Object)
+		}
+	}
+	return objects
+}
+
+func TestRunnerLoadsDeclarations(t *testing.T) {
+	t.Parallel()
+	database, admin := newDeclaredDatabase(t)
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.Overwrite, "public.history.*"))
+	runner := pgtest.Connect(t, database.RunnerURL)
+	pgtest.Execute(t, runner, `SET quote_all_identifiers = on`)
+	set, err := declaration.Load(t.Context(), runner)
+	require.NoError(t, err)
+	assert.True(t, set.HasColumn(declaration.Overwrite, "public.accounts", "Note"))
+	assert.False(t, set.HasColumn(declaration.Overwrite, "public.accounts", "balance"))
+	assert.False(t, set.HasTable(declaration.Overwrite, "public.accounts"))
+	assert.True(t, set.HasColumn(declaration.Overwrite, "public.history", "note"))
+	assert.True(t, set.HasTable(declaration.AuditTable, "public.history"))
+	assert.False(t, set.HasTable(declaration.NoIncrementalReaders, "public.history"))
+	assert.True(t, set.HasOID(declaration.LockIndependent, pgtest.QueryValue[uint32](t, admin, `SELECT 'get_fee'::regproc::oid`)))
+}
+
+func TestOnlyAdministratorsChangeDeclarationsAndChangesAreAudited(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	admin := database.Connect(t)
+	for range 2 {
+		require.NoError(t, declaration.Add(t.Context(), admin, declaration.AuditTable, "history"))
+	}
+	for _, url := range []string{database.ServiceURL, database.AppURL, database.RunnerURL} {
+		connection := pgtest.Connect(t, url)
+		require.ErrorContains(t, declaration.Add(t.Context(), connection, declaration.AuditTable, "accounts"), "42501")
+		require.ErrorContains(t, declaration.Remove(t.Context(), connection, declaration.AuditTable, "history"), "42501")
+	}
+	database.Exec(t, `DROP TABLE history; SELECT pgland.expire_declarations()`)
+	require.NoError(t, declaration.Remove(t.Context(), admin, declaration.AuditTable, "public.history"))
+	require.ErrorContains(t, declaration.Remove(t.Context(), admin, declaration.AuditTable, "public.history"), "is not declared")
+	assert.Equal(t, []string{"declaration_saved", "declaration_expired", "declaration_removed"}, pgtest.QueryValue[[]string](t, admin, `
+		SELECT array_agg(action ORDER BY id) FROM pgland.audit_events
+		WHERE actor = session_user AND details = '{"kind": "audit-table", "object": "public.history"}'`))
+}
+
+func TestInvalidNamesAreRejected(t *testing.T) {
+	t.Parallel()
+	admin := installtest.NewDatabase(t, schemaSQL+`; CREATE FUNCTION get_fee(int) RETURNS int RETURN 1`).Connect(t)
+	require.ErrorContains(t, declaration.Add(t.Context(), admin, declaration.Overwrite, "accounts"), "expected [SCHEMA.]TABLE.COLUMN")
+	require.ErrorContains(t, declaration.Add(t.Context(), admin, declaration.AuditTable, "pgland.tokens"), "does not exist")
+	require.ErrorContains(t, declaration.Add(t.Context(), admin, declaration.AuditTable, "a b"), "not a valid identifier")
+	require.ErrorContains(t, declaration.Add(t.Context(), admin, declaration.LockIndependent, "get_fee"), "write public.get_fee(integer) or public.get_fee(public.accounts)")
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.LockIndependent, "public.get_fee(int4)"))
+}
+
+func TestDeclarationExpiresWithItsObject(t *testing.T) {
+	t.Parallel()
+	database, admin := newDeclaredDatabase(t)
+	for _, testCase := range []struct {
+		kind   declaration.Kind
+		object string
+		script string
+	}{
+		{declaration.AuditTable, "public.history", `DROP TABLE history; CREATE TABLE history ()`},
+		{declaration.AuditTable, "public.history", `ALTER TABLE history RENAME TO old_history; CREATE TABLE history ()`},
+		{declaration.Overwrite, `public.accounts."Note"`, `ALTER TABLE accounts DROP "Note", ADD "Note" text`},
+		{declaration.LockIndependent, "public.get_fee(public.accounts)", `ALTER FUNCTION get_fee SET lock_timeout = 1`},
+		{declaration.HarmlessLoginTrigger, "record_login", `CREATE OR REPLACE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN NULL; END'`},
+	} {
+		database.Exec(t, testCase.script)
+		assert.Equal(t, []string{testCase.object}, listExpiredObjects(t, admin), testCase.script)
+		require.NoError(t, declaration.Add(t.Context(), admin, testCase.kind, testCase.object))
+		assert.Empty(t, listExpiredObjects(t, admin), testCase.script)
+	}
+}
+
+func TestRestoreKeepsOnlyTheDeclarationsInEffect(t *testing.T) {
+	t.Parallel()
+	database, _ := newDeclaredDatabase(t)
+	database.Exec(t, `DROP TABLE history; CREATE TABLE history ()`)
+	pgtest.Execute(t, pgtest.Connect(t, database.ServiceURL), `SELECT pgland.expire_declarations()`)
+	restored := pgtest.NewDatabase(t)
+	dumpPath := filepath.Join(t.TempDir(), "dump")
+	for _, arguments := range [][]string{
+		{"pg_dump", "--dbname", database.URL, "--format=custom", "--file", dumpPath},
+		{"pg_restore", "--dbname", restored.URL, "--exit-on-error", dumpPath},
+	} {
+		output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath(arguments[0]), arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	restored.Exec(t, `SELECT pgland.expire_declarations()`)
+	_, err := install.Install(t.Context(), restored.URL, install.Options{})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"public.history"}, listExpiredObjects(t, restored.Connect(t)))
+}
+
+func TestFormatCommandQuotesForTheShell(t *testing.T) {
+	t.Parallel()
+	assert.Equal(t, `pgland declare overwrite public.accounts.note`, declaration.Overwrite.FormatCommand("public.accounts.note"))
+	assert.Equal(t, `pgland declare overwrite 'public."it'\''s".note'`, declaration.Overwrite.FormatCommand(`public."it's".note`))
+}

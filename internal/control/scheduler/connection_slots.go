@@ -1,0 +1,99 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/model"
+)
+
+const connectionWaitProgress = "waiting for other landings to release their connections"
+
+// connectionSlots limits the landings that keep sessions on the primary outside an attempt,
+// which max_landings does not count. A landing holds one slot at most, and no session while it waits for one.
+type connectionSlots struct {
+	// stagedCount is the number of landings that use or wait for shadow tables.
+	stagedCount *atomic.Int32
+	// An optimistic landing has up to three sessions, a staged one has its workers and about five more, and a series has one.
+	optimistic, staged, series *semaphore.Weighted
+}
+
+// loadConnectionSlots scales the limits with the primary's max_connections.
+func (s *Scheduler) loadConnectionSlots(ctx context.Context) (connectionSlots, error) {
+	ctx, cancel := context.WithTimeout(ctx, store.LeaderTimeout)
+	defer cancel()
+	var maxConnections int64
+	err := s.Pool.QueryRow(ctx, `SELECT current_setting('max_connections')::bigint`).Scan(&maxConnections)
+	if err != nil {
+		return connectionSlots{}, fmt.Errorf("read max_connections: %w", err)
+	}
+	newSlots := func(connectionsPerSlot, maxSlotCount int64) *semaphore.Weighted {
+		return semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
+	}
+	return connectionSlots{stagedCount: &atomic.Int32{}, optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
+}
+
+// acquireSlot shows the author of a proposal that has to wait for one of slots why it does.
+func (s *Scheduler) acquireSlot(ctx context.Context, slots *semaphore.Weighted, lease store.Lease) error {
+	if slots.TryAcquire(1) {
+		return nil
+	}
+	err := s.Store.Update(ctx, lease, store.Update{Progress: connectionWaitProgress})
+	if err != nil {
+		return err
+	}
+	err = slots.Acquire(ctx, 1)
+	if err == nil {
+		_ = s.Store.Update(ctx, lease, store.Update{}) // The job's next update replaces the progress too.
+	}
+	return err
+}
+
+// selectSlots returns the kind of slot that the plan needs, or nil.
+func (w *workspaces) selectSlots() *semaphore.Weighted {
+	switch {
+	case w.staged != nil:
+		return w.job.connections.staged
+	case w.plan.Strategy == model.StrategyOptimistic:
+		return w.job.connections.optimistic
+	}
+	return nil
+}
+
+// updateSlot follows a change of the plan. Without a free slot it closes the sessions that a failed attempt has left.
+func (w *workspaces) updateSlot(ctx context.Context) {
+	needed := w.selectSlots()
+	if needed == w.slots {
+		return
+	}
+	w.releaseSlot()
+	if needed != nil && needed.TryAcquire(1) {
+		w.slots = needed
+	} else if w.inPlace != nil {
+		w.inPlace.Close(ctx)
+	}
+}
+
+// waitForSlot returns when the job holds the slot that its plan needs.
+func (w *workspaces) waitForSlot(ctx context.Context) error {
+	needed := w.selectSlots()
+	if needed == nil || needed == w.slots {
+		return nil
+	}
+	err := w.job.acquireSlot(ctx, needed, w.job.Lease)
+	if err == nil {
+		w.slots = needed
+	}
+	return err
+}
+
+func (w *workspaces) releaseSlot() {
+	if w.slots != nil {
+		w.slots.Release(1)
+		w.slots = nil
+	}
+}

@@ -1,0 +1,217 @@
+package scheduler
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/series"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/model"
+)
+
+// seriesJob adds the parts of one claimed series until it has a verdict.
+type seriesJob struct {
+	*term
+	store.Job
+	rehearsed model.Result
+	// session finds the key ranges on the primary. The job holds a connection slot unless it is nil.
+	session  *execution.Session
+	division *series.Division
+	progress string
+}
+
+// dispatchLanding works on a claimed proposal, which may be a series.
+func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
+	err := t.fences.WaitForSessionWatchdog(ctx)
+	if err != nil {
+		return err
+	}
+	if !job.IsSeries {
+		return t.land(ctx, job)
+	}
+	defer t.seriesRehearsals.Delete(job.ProposalID)
+	err = (&seriesJob{term: t, Job: job}).run(ctx)
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if isRefusal {
+		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})
+	}
+	return err
+}
+
+func (j *seriesJob) run(ctx context.Context) error {
+	err := j.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer j.closeSession()
+	err = j.bindDivision(ctx)
+	// The end of each landing job sends this signal.
+	signalled, unsubscribe := j.Store.Subscribe(store.SignalLandingWork)
+	defer unsubscribe()
+	for err == nil {
+		var step series.Step
+		step, err = j.findNextStep(ctx)
+		switch {
+		case err != nil:
+		case step.IsComplete:
+			return j.finishSeries(ctx)
+		case step.FailedID != "":
+			return j.refuseSeries(ctx, step)
+		case step.KeyCount > 0 && j.session == nil:
+			err = j.openSession(ctx) // The step can be outdated after the wait for a slot.
+		case step.KeyCount > 0:
+			err = j.addPart(ctx, step)
+		default:
+			err = j.closeSessionIfPaused(ctx)
+			select {
+			case <-ctx.Done():
+			case <-signalled:
+			case <-time.After(pollInterval):
+			}
+		}
+	}
+	return err
+}
+
+// openSession waits for a connection slot, and connects.
+func (j *seriesJob) openSession(ctx context.Context) error {
+	j.progress = "" // A wait for the slot replaces the stored text.
+	err := j.acquireSlot(ctx, j.connections.series, j.Lease)
+	if err != nil {
+		return err
+	}
+	config, err := j.Pool.GetConnConfig()
+	if err == nil {
+		config.User = install.RunnerPrefix + j.Role
+		j.session, err = execution.Connect(ctx, config, j.Role, "pgland_series")
+	}
+	if err != nil {
+		j.session = nil
+		j.connections.series.Release(1)
+	}
+	return err
+}
+
+func (j *seriesJob) closeSession() {
+	if j.session != nil {
+		j.session.Close()
+		j.session = nil
+		j.connections.series.Release(1)
+	}
+}
+
+// closeSessionIfPaused gives the connection slot of a paused series to the others.
+func (j *seriesJob) closeSessionIfPaused(ctx context.Context) error {
+	if j.session == nil {
+		return nil
+	}
+	isPaused, err := j.Store.IsPaused(ctx, j.ProposalID)
+	if isPaused {
+		j.closeSession()
+	}
+	return err
+}
+
+func (j *seriesJob) bindDivision(ctx context.Context) error {
+	file, err := parseSource(j.Source)
+	if err != nil {
+		return err
+	}
+	stored, err := j.loadSeriesRehearsal(ctx, j.ProposalID)
+	if err != nil {
+		return err
+	}
+	j.rehearsed = stored.result
+	j.seriesRehearsals.Store(j.ProposalID, stored)
+	tables, err := catalog.Load(ctx, j.session.GetConnection())
+	if err == nil {
+		j.division, err = series.Bind(ctx, j.session.GetConnection(), tables, file)
+	}
+	return err
+}
+
+// findNextStep also stores the progress text, if that has changed.
+func (j *seriesJob) findNextStep(ctx context.Context) (series.Step, error) {
+	stored, err := j.Store.ListCurrentParts(ctx, j.ProposalID)
+	parts := make([]series.Part, len(stored))
+	for index, part := range stored {
+		parts[index].Part = part
+		err = errors.Join(err, json.Unmarshal([]byte(part.KeyRange), &parts[index].Range))
+	}
+	if err != nil {
+		return series.Step{}, err
+	}
+	step := series.FindNextStep(parts, j.rehearsed)
+	progress := describeLandedKeys(step.Landed)
+	if progress == j.progress {
+		return step, nil
+	}
+	j.progress = progress
+	return step, j.Store.SetSeriesProgress(ctx, j.Lease, progress, j.Config.RehearsedTimeout.Duration())
+}
+
+func describeLandedKeys(landed series.Part) string {
+	if landed.ID == "" {
+		return "no part has landed"
+	}
+	return "the parts for " + landed.Range.LandedKeys + " have landed"
+}
+
+func (j *seriesJob) addPart(ctx context.Context, step series.Step) error {
+	isCurrent, err := j.division.IsCurrent(ctx, j.session.GetConnection())
+	if err == nil && !isCurrent {
+		err = j.bindDivision(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	keyRange, err := j.division.FindNextRange(ctx, j.session.GetConnection(), step.Previous.Range, step.KeyCount)
+	if err != nil {
+		return err
+	}
+	source, err := j.division.FormatPart(keyRange)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(keyRange)
+	if err != nil {
+		return err
+	}
+	return j.Store.AddPart(ctx, j.Lease, step.Previous.Part, source, string(encoded))
+}
+
+func (j *seriesJob) finishSeries(ctx context.Context) error {
+	err := j.Store.FinishSeries(ctx, j.Lease)
+	if err != nil {
+		return err
+	}
+	j.Logger.Info("series landed", "proposal", j.ProposalID)
+	_, err = j.Store.Confirm(ctx, j.ProposalID)
+	return err
+}
+
+// refuseSeries gives the series the reason of its refused part.
+func (j *seriesJob) refuseSeries(ctx context.Context, step series.Step) error {
+	failed, err := j.Store.GetProposal(ctx, step.FailedID)
+	if err != nil {
+		return err
+	}
+	if failed.State != model.StateRefused {
+		return fmt.Errorf("part %s has the state %s, expected refused", failed.ID, failed.State)
+	}
+	refusal := failed.Verdict.Refusal
+	refusal.Line = 0 // It refers to the part's file.
+	refusal.Message = fmt.Sprintf("the series stopped at part %d, and %s: %s", failed.Part.Number, describeLandedKeys(step.Landed), refusal.Message)
+	refusal.Hint = fmt.Sprintf("`pgland show %s` has that part.", failed.ID)
+	if step.Landed.ID != "" {
+		remaining := series.KeyRange{Key: step.Landed.Range.Key, Lower: step.Landed.Range.Upper}
+		refusal.Hint += fmt.Sprintf(" The landed parts stay. To continue, submit the file with the condition %s.", remaining.Describe())
+	}
+	return refusal
+}

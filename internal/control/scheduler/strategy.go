@@ -1,0 +1,21 @@
+package scheduler
+
+import (
+	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/engine/plan"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/engine/shadow"
+)
+
+func (s *Scheduler) newForecast(rehearsed *rehearsal.Rehearsal) landing.Forecast {
+	return landing.Forecast{Limits: s.Config.getLandingLimits(), Clock: &s.clock, Primary: s.Pool, Shadow: s.describeShadow(&rehearsed.Evidence)}
+}
+
+// describeShadow returns nil unless shadow tables fit the rehearsed proposal.
+func (s *Scheduler) describeShadow(evidence *rehearsal.Evidence) *plan.Shadow {
+	duration, fits := shadow.EstimateDuration(evidence, s.Config.Shadow)
+	if !fits {
+		return nil
+	}
+	return &plan.Shadow{Duration: duration, MinDuration: s.Config.Shadow.MinDuration.Duration(), WrittenRowCount: evidence.Shadow.WrittenRowCount}
+}

@@ -1,0 +1,189 @@
+package execution
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/control/encryption"
+	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/proposal"
+	"github.com/pgland/pgland/model"
+)
+
+// Options selects what a Transaction observes beyond its result.
+type Options struct {
+	// IsRehearsal means that the transaction runs on a branch, and that the caller calls QueuePermissions.
+	IsRehearsal bool
+	// RecordsAccesses fills Outcome.AccessedTables. It costs time for each
+	// table of the database.
+	RecordsAccesses bool
+	// RecordsRows fills Outcome.RowLocks and the rows of Outcome.Writes.
+	RecordsRows bool
+	// RecordsKeys fills Outcome.UpdatedKeys.
+	RecordsKeys bool
+	// KeptWriteLimit is the size up to which Outcome.RowWrites is filled.
+	KeptWriteLimit WriteLimit
+	// RehearsedRows is optional. It has the stored rows of the first rehearsal, which QueueRowLog does not repeat.
+	RehearsedRows rowlog.Dictionary
+	// WatchKey, unless it is 0, is an advisory lock to hold until the transaction ends.
+	WatchKey int64
+	// ValidateEffect returns an error for an effect that cannot be delivered.
+	ValidateEffect func(model.Effect) error
+	// Cipher encrypts what a landing stores. A rehearsal needs none.
+	Cipher *encryption.Cipher
+}
+
+// NewWatchKey returns a value for Options.WatchKey.
+func NewWatchKey() int64 {
+	return 1 + mathrand.Int64N(math.MaxInt64)
+}
+
+// Transaction is one execution of a Program.
+type Transaction struct {
+	// Secret authorizes calls of pgland's privileged SQL functions.
+	Secret string
+	// StartedAt is the value of now().
+	StartedAt time.Time
+
+	session *Session
+	program *Program
+	options Options
+	// tracer is startedTracer while the transaction is recording.
+	tracer        *footprint.Tracer
+	startedTracer *footprint.Tracer
+
+	observations
+	// isRestored is true from Restore to the next QueueParts.
+	isRestored bool
+	audit      audit
+	// objectChanges is read after each batch of parts, if canChangeObjects.
+	objectChanges    []model.ObjectChange
+	canChangeObjects bool
+	// countsCreatedRows makes a landing scan its created tables, as a rehearsal does.
+	countsCreatedRows bool
+	// hasDeferrableTriggers is true if a table of the user's had one when the execution began.
+	hasDeferrableTriggers bool
+	// markTime and markWriteCount are the database's clock and the number of
+	// captured writes at the most recent mark.
+	markTime       time.Time
+	markWriteCount int64
+	// lockStateSources is nil until QueuePermissions has run for opaque code.
+	lockStateSources *lockStateSources
+}
+
+// Begin starts an execution, and a transaction unless the caller has. It returns
+// ErrSchemaChanged if program's catalog or dependencies are outdated. The caller
+// ends the transaction in any case.
+func (s *Session) Begin(ctx context.Context, program *Program, options Options) (*Transaction, error) {
+	transaction, err := s.BeginWithoutSetup(ctx, program, options)
+	if err != nil {
+		return transaction, err
+	}
+	batch := &pgx.Batch{}
+	transaction.QueueInitialSetup(batch)
+	return transaction, transaction.Send(ctx, batch)
+}
+
+// BeginWithoutSetup is the part of Begin that acquires options.WatchKey. The caller
+// continues with QueueInitialSetup once its watchdog is running.
+func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, options Options) (*Transaction, error) {
+	options.WatchKey = cmp.Or(options.WatchKey, NewWatchKey())
+	transaction := &Transaction{
+		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
+	}
+	if s.isReadOnlyByTrigger {
+		return transaction, &model.Refusal{
+			Reason:  model.ReasonUnsupported,
+			Message: fmt.Sprintf("sessions of role %q are read-only, because an event trigger on login sets default_transaction_read_only", s.role),
+		}
+	}
+	if (s.hasSerializableDefault || s.isSerializableByTrigger) && !program.File.SelectsIsolationLevel {
+		return transaction, &model.Refusal{
+			Reason: model.ReasonUnsupported,
+			Message: fmt.Sprintf("default_transaction_isolation is serializable for role %q, but a landing cannot make an open transaction fail with 40001",
+				s.role),
+			Hint: "Start the change with SET TRANSACTION ISOLATION LEVEL READ COMMITTED, and use LOCK TABLE or FOR UPDATE to exclude open transactions.",
+		}
+	}
+	batch := &pgx.Batch{}
+	if s.connection.PgConn().TxStatus() == 'I' {
+		batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	}
+	s.queuePlanDiscard(batch)
+	s.recordUse(program.Dependencies)
+	replacesFunctions := program.Queue != nil && len(program.Queue.Functions) > 0
+	if program.isOpaque() || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
+		batch.Queue(`SELECT pgland.lock_function_catalog()`)
+	}
+	if replacesFunctions {
+		batch.Queue(`SELECT pgland.lock_user_functions()`)
+	}
+	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, options.WatchKey)
+	return transaction, transaction.Send(ctx, batch)
+}
+
+// QueueInitialSetup completes BeginWithoutSetup. Its statements keep locks on system
+// catalogs and on users' tables until the transaction ends.
+func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, t.Secret, t.options.WatchKey).
+		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &t.StartedAt) })
+	t.queueDeferredTriggerSetup(batch)
+	if !t.options.IsRehearsal {
+		t.QueuePermissions(batch, t.program.isOpaque())
+	}
+	t.queueDependencyCheck(batch)
+	t.queueSetup(batch)
+}
+
+// queueSetup starts the audit, and creates the program's temporary objects.
+func (t *Transaction) queueSetup(batch *pgx.Batch) {
+	if t.program.Queue != nil {
+		t.queueInternalDDL(batch, boundStep{sql: t.program.Queue.SetupSQL, description: "the update queue"})
+	}
+	t.queueOmissions(batch)
+	t.queueAuditBaseline(batch)
+	for _, step := range t.program.ListSteps() {
+		t.queueImageTableCreation(batch, t.program.steps[step])
+	}
+}
+
+// queueFunctionDisabling makes calls that no rollback undoes fail until the verdict.
+func (t *Transaction) queueFunctionDisabling(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.disable_functions($1, $2)`, t.Secret, proposal.ListIrreversiblePatterns())
+	t.QueueOwnWrites(batch)
+}
+
+// QueueWarmUp loads the caches that steps on these tables will need, and runs
+// none of the proposal's code.
+func (t *Transaction) QueueWarmUp(batch *pgx.Batch, tableOIDs []uint32) {
+	batch.Queue(`SELECT pg_catalog.pg_total_relation_size(oid), pg_catalog.pg_relation_is_updatable(oid, true) FROM pg_catalog.unnest($1::pg_catalog.oid[]) oid`, tableOIDs)
+	t.queueCapture(batch)
+	t.queueAudit(batch)
+}
+
+// GetCaptureNumber returns the number of the last write that was sent.
+func (t *Transaction) GetCaptureNumber() int64 { return t.capture.lastNumber }
+
+// Send executes batch in one round trip, up to its first error.
+func (t *Transaction) Send(ctx context.Context, batch *pgx.Batch) error {
+	return translateError(t.translateEffectConflict(t.session.connection.SendBatch(ctx, batch).Close()))
+}
+
+// SetRecording sets RecordsAccesses, RecordsRows and the trace for later steps, and turns off RecordsKeys.
+func (t *Transaction) SetRecording(isRecording bool) {
+	t.options.RecordsAccesses = isRecording
+	t.options.RecordsRows = isRecording
+	t.options.RecordsKeys = false
+	t.tracer = nil
+	if isRecording {
+		t.tracer = t.startedTracer
+	}
+}

@@ -1,0 +1,48 @@
+package fence_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/base/process"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/engine/fence"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+// A paused log collector with a full pipe simulates a stalled log disk.
+func TestInterruptReleasesLocksWhileTheServerLogIsBlocked(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0, postgres.Settings{"logging_collector": "on"}).Primary
+	f := newFixtureOn(t, installtest.InstallInto(t, node.Database, schemaSQL))
+	f.runner.Limits.FenceTimeout = time.Second
+	collectors := process.List(func(pid int) bool {
+		workingDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
+		title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return workingDirectory == node.Instance.DataDirectory && bytes.Contains(title, []byte(": logger"))
+	})
+	require.Len(t, collectors, 1)
+	require.NoError(t, collectors[0].Signal(syscall.SIGSTOP))
+	filler := f.startCustomer(`DO $$ BEGIN RAISE LOG '%', repeat('x', 4000000); END $$`)
+	defer func() {
+		assert.NoError(t, collectors[0].Signal(syscall.SIGCONT))
+		assert.NoError(t, <-filler)
+	}()
+
+	err := f.run(func(ctx context.Context, guard *fence.Guard) error {
+		f.executeLocking(ctx, guard, 0, creditSQL)
+		sleep := f.connection.PgConn().Exec(ctx, `SELECT pg_sleep(60)`)
+		require.NoError(t, pgtest.ReceiveValue(t, f.startCustomer(customerSQL)))
+		return sleep.Close()
+	})
+	requireFenceError(t, err, fence.KindTimeout)
+}

@@ -1,0 +1,156 @@
+package landing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/fence"
+	"github.com/pgland/pgland/internal/engine/plan"
+	"github.com/pgland/pgland/model"
+)
+
+// IsUncontended reports whether the next attempt will be fast, and lock only rows
+// that customers rarely write. It then needs none of the fences' budget.
+func (l *Landing) IsUncontended() bool {
+	return l.load.IsUncontended && l.plan.Strategy == model.StrategyDirect
+}
+
+// needsTiming reports whether the steps may fit in the fence although the rehearsal's
+// times do not. They are often much faster on the primary than on a new branch.
+func (l *Landing) needsTiming() bool {
+	limits := l.lander.Fences.Limits
+	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsHeat(l.getPlanEvidence(), l.load) &&
+		execution.SumDurations(l.request.Evidence.Durations) <= 2*limits.FenceTimeout &&
+		time.Duration(len(l.rowLocks))*fence.RowLockDuration <= limits.GetStepBudget()/4
+}
+
+// warmUpAndTime is warmUp, after which a plan that needs timing is chosen again.
+func (a *attempt) warmUpAndTime(ctx context.Context) error {
+	if !a.needsTiming() {
+		return a.warmUp(ctx)
+	}
+	wasWarm := a.session.isWarm(a.request.Evidence.AccessedTables)
+	a.needsDryRun = true
+	err := a.warmUp(ctx)
+	if err == nil && !wasWarm && a.needsTiming() {
+		err = a.runDryRun(ctx, a.listDryRunParts())
+	}
+	a.wasTimed = true
+	if err == nil {
+		_, err = a.Prepare(ctx)
+		a.isPrepared = false
+	}
+	return cmp.Or(err, a.preparationError)
+}
+
+// warmUp loads what a fence would otherwise load while customers wait: the backend's
+// caches and, by a dry run, the rows' pages.
+func (a *attempt) warmUp(ctx context.Context) error {
+	if a.session.GetConnection().PgConn().TxStatus() != 'I' {
+		return nil // Another transaction would change now().
+	}
+	err := a.warmSession(ctx)
+	if err != nil {
+		return err
+	}
+	accessedTables := a.request.Evidence.AccessedTables
+	hasColdPages := a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime
+	needsDryRun := a.needsDryRun || hasColdPages || !a.session.isWarm(accessedTables)
+	a.session.markWarm(accessedTables)
+	a.needsDryRun = false
+	// An early statement does the same, and a dry run would have to repeat it.
+	if !needsDryRun || slices.ContainsFunc(a.plan.Steps[:len(a.program.File.Statements)], plan.Placement.IsEarly) {
+		return nil
+	}
+	err = a.runDryRun(ctx, a.listDryRunParts())
+	if err == nil {
+		a.dryRunAt = time.Now()
+	}
+	return err
+}
+
+// listDryRunParts returns the steps that run whole in the fence. A statement with a view
+// gets the keys that it has now.
+func (a *attempt) listDryRunParts() (parts []execution.Part) {
+	views := a.getTracker()
+	views.mutex.Lock()
+	defer views.mutex.Unlock()
+	for index, current := range a.steps {
+		view := views.views[index]
+		switch {
+		case a.plan.Steps[index].IsEarly() || current.rewrite.IsInert:
+		case !a.plan.Steps[index].UsesView:
+			parts = append(parts, execution.Part{Step: current.id})
+		case view != nil && !current.IsQuery:
+			parts = append(parts, current.listRestrictedParts(view)...)
+		}
+	}
+	return parts
+}
+
+// warmSession makes a new session compile and plan the fence's own functions.
+func (a *attempt) warmSession(ctx context.Context) error {
+	if a.session.warmTables != nil {
+		return nil
+	}
+	a.session.markWarm(nil)
+	a.result = &model.Result{}
+	defer func() { a.result = nil }()
+	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+		a.guard.SetActivity("preparing a new session")
+		batch := &pgx.Batch{}
+		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
+			return err
+		}
+		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
+		a.guard.QueueWarmUp(batch, a.transaction.Secret)
+		batch.Queue(`SELECT pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
+		a.queueVerdictPreparation(batch)
+		if err := a.queueVerdict(batch, time.Now()); err != nil {
+			return err
+		}
+		return a.transaction.Send(ctx, batch)
+	})
+}
+
+// runDryRun runs parts with no fence, and rolls them back. It also finds the rows that
+// they lock now. An SQL error counts only inside the fence.
+func (a *attempt) runDryRun(ctx context.Context, parts []execution.Part) error {
+	if a.request.Evidence.Footprint.DefinesSettings {
+		return nil // The real execution could see that the settings exist.
+	}
+	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
+		a.guard.SetActivity("preparing a dry run")
+		batch := &pgx.Batch{}
+		err := a.guard.BeginLocking(ctx, batch, 0)
+		if err != nil {
+			return err
+		}
+		// Waits for rows must not count as the steps' time, and the busy rows should
+		// not be held while the others are read from disk.
+		if a.request.Staged == nil {
+			locks, _ := a.planLocks(a.rowLocks, true)
+			a.queueLocks(batch, locks, false)
+		}
+		a.guard.QueueActivity(batch, "executing a dry run")
+		a.transaction.QueueParts(batch, parts, a.request.Staged == nil)
+		err = a.transaction.Send(ctx, batch)
+		if err == nil && a.request.Staged == nil {
+			a.rowLocks = a.transaction.GetOutcome().RowLocks
+			a.updateDurations(a.transaction)
+		}
+		return err
+	})
+	_, isRefusal := errors.AsType[*model.Refusal](err)
+	_, isRewriteError := errors.AsType[*execution.RewriteError](err)
+	if isRefusal || isRewriteError {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,95 @@
+package landing_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+// pausableWriter blocks each write while pause is locked.
+type pausableWriter struct {
+	io.Writer
+	pause *sync.RWMutex
+}
+
+func (w pausableWriter) Write(data []byte) (int, error) {
+	w.pause.RLock()
+	defer w.pause.RUnlock()
+	return w.Writer.Write(data)
+}
+
+// startPausableProxy returns the address of a TCP proxy to serverAddress. While pause is locked, it reads no further responses.
+func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	relayConnection := func(client net.Conn) {
+		defer client.Close()
+		server, err := net.Dial("tcp", serverAddress)
+		if err != nil {
+			return
+		}
+		if socket, isTCP := server.(*net.TCPConn); isTCP {
+			_ = socket.SetReadBuffer(1 << 20) // This disables the kernel's growth of the buffer.
+		}
+		go func() { _, _ = io.Copy(server, client); _ = server.Close() }()
+		_, _ = io.Copy(pausableWriter{client, pause}, server)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go relayConnection(client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// This is expected to fail: PostgreSQL sends an error, whose context quotes the nested statement,
+// before it aborts the transaction, and handles no signal meanwhile. The proxy simulates a paused server.
+func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
+	t.Parallel()
+	database := *installtest.NewDatabase(t, schemaSQL+pauseSQL)
+	var pause sync.RWMutex
+	address := database.Instance.GetAddress()
+	database.ServiceURL = strings.Replace(database.ServiceURL, address, startPausableProxy(t, address, &pause), 1)
+	f := startFixture(t, &database)
+	f.write(`CREATE TABLE failures (statement_bytes int)`)
+	observer := f.Connect(t)
+
+	// updateDuringErrorReport returns the error of a customer's update, once the landing's backend satisfies condition.
+	updateDuringErrorReport := func(statementBytes int, condition string) error {
+		f.write(`DELETE FROM failures`)
+		request := f.prepare(`DO $$ BEGIN
+			UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+			EXECUTE coalesce((SELECT 'SELECT 1 / length(pause()::text) --' || repeat('x', statement_bytes) FROM failures), 'SELECT'); END $$`, 0)
+		f.write(fmt.Sprintf(`INSERT INTO failures VALUES (%d)`, statementBytes))
+		pauser := f.Connect(t)
+		finished := f.startPausedAttempt(request, pauser)
+		pid := pgtest.QueryValue[int](t, pauser, `SELECT pid FROM pg_stat_activity WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))`)
+		pause.Lock()
+		defer func() {
+			pause.Unlock()
+			require.Error(t, pgtest.ReceiveValue(t, finished))
+		}()
+		require.NoError(t, pauser.Close(t.Context()))
+		pgtest.WaitUntilTrue(t, observer, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d AND (%s) IS NOT TRUE)`, pid, condition))
+		_, err := f.customer.Exec(t.Context(), `UPDATE accounts SET status = 'viewed' WHERE id = 1`)
+		return err
+	}
+	f.write(`SET lock_timeout = '1min'`)
+	require.NoError(t, updateDuringErrorReport(1000, `state <> 'active'`))
+	lockTimeout := 2 * generousLimits.FenceTimeout
+	f.write(fmt.Sprintf(`SET lock_timeout = %d`, lockTimeout.Milliseconds()))
+	err := updateDuringErrorReport(16<<20, `wait_event = 'ClientWrite'`)
+	require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
+	t.Skip("expected failure: the customer waited for the landing's row lock for ", lockTimeout)
+}

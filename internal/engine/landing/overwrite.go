@@ -1,0 +1,43 @@
+package landing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/model"
+)
+
+// getOverwriteAnalysis returns the overwrite rule's analysis under the primary's
+// schema and settings. It analyses the file again if the newest rehearsal had others.
+func (l *Landing) getOverwriteAnalysis(ctx context.Context, tables *catalog.Catalog) (overwrite.Analysis, error) {
+	evidence := l.request.Evidence
+	if evidence.Queue != nil { // This form runs only while its evidence holds.
+		return l.otherForm.request.Evidence.Overwrites, nil
+	}
+	if !l.keepsOrder {
+		return evidence.Overwrites, nil
+	}
+	session, err := l.lander.sessions.acquire(ctx, l.request.Role)
+	if err != nil {
+		return overwrite.Analysis{}, err
+	}
+	defer l.lander.sessions.release(session)
+	if _, err := session.Matches(ctx, evidence.Dependencies); err != nil { // The pool keeps only a session that made this call.
+		return overwrite.Analysis{}, err
+	}
+	return evidence.ReanalyzeOverwrites(ctx, session.GetConnection(), l.request.File, tables)
+}
+
+// reviewOverwrite returns err, unless that is an overwrite that another attempt may
+// disprove by showing that nobody has written the row since the first rehearsal.
+func (a *attempt) reviewOverwrite(err error) error {
+	refusal, _ := errors.AsType[*model.Refusal](err)
+	if refusal == nil || refusal.Reason != model.ReasonOverwrite || a.transaction == nil || a.program.OldestRunningXID == "" ||
+		a.program.CapturesEachRow || !a.transaction.GetOutcome().Overwrites.DependsOnRowAge() || !a.transaction.HasChunks() {
+		return err
+	}
+	a.program.CapturesEachRow = true
+	return &ContentionError{Kind: ContentionConflict, Detail: "it writes rows that the rehearsal did not, so the next attempt examines their age"}
+}

@@ -1,0 +1,150 @@
+package landing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/primary"
+	"github.com/pgland/pgland/internal/engine/execution"
+)
+
+const (
+	// ApplicationName identifies landing sessions in pg_stat_activity.
+	ApplicationName = "pgland_landing"
+	// maxIdleSessions, over all roles, bounds the connections that wait for work.
+	maxIdleSessions     = 8
+	maxMeasurementCount = 2
+	// connectInterval is about the CPU time of a new session's first attempt. Several
+	// at once, as after a failover, would starve a fence and its watchdog.
+	connectInterval  = 60 * time.Millisecond
+	idlePollInterval = time.Millisecond
+	resetTimeout     = 5 * time.Second
+)
+
+// guardedSession is a runner's session.
+type guardedSession struct {
+	*execution.Session
+	role string
+	// warmTables are the tables whose catalog entries and trigger functions the
+	// backend has loaded. Loading them takes longer than most proposals do.
+	warmTables map[uint32]bool
+}
+
+func (s *guardedSession) isWarm(tableOIDs []uint32) bool {
+	return s.warmTables != nil && !slices.ContainsFunc(tableOIDs, func(oid uint32) bool { return !s.warmTables[oid] })
+}
+
+func (s *guardedSession) markWarm(tableOIDs []uint32) {
+	if s.warmTables == nil {
+		s.warmTables = map[uint32]bool{}
+	}
+	for _, oid := range tableOIDs {
+		s.warmTables[oid] = true
+	}
+}
+
+// sessionPool keeps sessions between landings.
+type sessionPool struct {
+	primary *primary.Pool
+	resets  sync.WaitGroup
+
+	mutex sync.Mutex
+	// idle is ordered from the least to the most recently used.
+	idle             []*guardedSession
+	connectedAt      time.Time
+	measurementSlots *semaphore.Weighted
+}
+
+// getMeasurementSlots returns a slot for each session that may read the age of rows at once.
+func (p *sessionPool) getMeasurementSlots() *semaphore.Weighted {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.measurementSlots == nil {
+		p.measurementSlots = semaphore.NewWeighted(maxMeasurementCount)
+	}
+	return p.measurementSlots
+}
+
+// takeIdle returns the most recently used session of role. Without one, it
+// reports whether the caller may open a session now.
+func (p *sessionPool) takeIdle(role string) (session *guardedSession, mayConnect bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, session := range slices.Backward(p.idle) {
+		if session.role == role {
+			p.idle = slices.Delete(p.idle, index, index+1)
+			return session, false
+		}
+	}
+	if mayConnect = time.Since(p.connectedAt) >= connectInterval; mayConnect {
+		p.connectedAt = time.Now()
+	}
+	return nil, mayConnect
+}
+
+// acquire returns an idle session of role, or a new one.
+func (p *sessionPool) acquire(ctx context.Context, role string) (*guardedSession, error) {
+	for {
+		session, mayConnect := p.takeIdle(role)
+		switch {
+		case mayConnect:
+			return p.connect(ctx, role)
+		case session != nil && session.IsCurrent(ctx):
+			return session, nil
+		case session != nil:
+			session.Close()
+			continue
+		}
+		if err := clock.Sleep(ctx, idlePollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (p *sessionPool) connect(ctx context.Context, role string) (*guardedSession, error) {
+	config, err := p.primary.GetConnConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.User = install.RunnerPrefix + role
+	session, err := execution.Connect(ctx, config, role, ApplicationName)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedSession{Session: session, role: role}, nil
+}
+
+// release resets session in the background and keeps it if it still works.
+func (p *sessionPool) release(session *guardedSession) {
+	p.resets.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
+		defer cancel()
+		if session.Reset(ctx) != nil {
+			session.Close()
+			return
+		}
+		p.mutex.Lock()
+		p.idle = append(p.idle, session)
+		evicted := slices.Clone(p.idle[:max(len(p.idle)-maxIdleSessions, 0)])
+		p.idle = p.idle[len(evicted):]
+		p.mutex.Unlock()
+		for _, oldest := range evicted {
+			oldest.Close()
+		}
+	})
+}
+
+// close closes the idle sessions. No session may be in use.
+func (p *sessionPool) close() {
+	p.resets.Wait()
+	for _, session := range p.idle {
+		session.Close()
+	}
+	p.idle = nil
+}

@@ -1,0 +1,141 @@
+package landing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/fence"
+	"github.com/pgland/pgland/model"
+)
+
+// Staged is the part of a proposal that was executed ahead of the landing's
+// transaction, on shadow tables. An attempt calls the methods in this order.
+type Staged interface {
+	// GetProgram returns the program for the schema on which the rows were staged.
+	GetProgram() *execution.Program
+	// ListFencedSteps returns the queries that remain to be executed.
+	ListFencedSteps() []execution.Step
+	// GetFencedSQL returns the SQL of such a query on the shadow tables, or "" for the query as written.
+	GetFencedSQL(execution.Step) string
+	// NeedsGate is true if the proposal reads a table that QueueLocks does not lock.
+	NeedsGate() bool
+	// PrepareSession is called outside a transaction. No code of the proposal
+	// runs in session between this call and QueueRepair.
+	PrepareSession(ctx context.Context, session *execution.Session) error
+	// PrepareTransaction is called outside a transaction, and may run fences of its own.
+	// If any fence fails on its locks or its deadline, the attempt continues from here.
+	PrepareTransaction(ctx context.Context, session *execution.Session, runFence FenceRunner) error
+	// PrepareFence does the transaction's work that blocks no customer.
+	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
+	// QueueLocks locks the tables that will be swapped.
+	QueueLocks(batch *pgx.Batch)
+	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
+	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
+	// CompleteResult adds the staged steps to the result of the fenced ones.
+	CompleteResult(result *model.Result) error
+	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.
+	QueueSwap(batch *pgx.Batch, transaction *execution.Transaction)
+}
+
+// EarlyFence is a transaction before the landing's that blocks customers, with the
+// same guards. It commits without a verdict, and must change nothing that they see.
+type EarlyFence struct {
+	// Prepare does the transaction's work that blocks no customer.
+	Prepare               func(context.Context) error
+	QueueLocks, QueueWork func(*pgx.Batch)
+}
+
+// FenceRunner runs an EarlyFence in the attempt's session.
+type FenceRunner func(context.Context, EarlyFence) error
+
+// maxStagedTries is the number of fences that may fail in one attempt.
+// Preparing another session would take longer than the gaps between long transactions.
+const maxStagedTries = 8
+
+func (a *attempt) runStaged(ctx context.Context) error {
+	staged := a.request.Staged
+	a.program = staged.GetProgram()
+	// The pool does not expect the prepared statements that the session gets.
+	defer a.session.Close()
+	if err := a.warmSession(ctx); err != nil {
+		return err
+	}
+	var parts []execution.Part
+	for _, id := range staged.ListFencedSteps() {
+		parts = append(parts, execution.Part{Step: id})
+	}
+	if err := a.runDryRun(ctx, parts); err != nil {
+		return err
+	}
+	if err := staged.PrepareSession(ctx, a.session.Session); err != nil {
+		return err
+	}
+	for tryCount := 1; ; tryCount++ {
+		finishFence, err := a.lander.Fences.WaitForBudget(ctx)
+		if err != nil {
+			return err
+		}
+		finishFence() // The preparation takes longer than a fence.
+		a.isFenced = false
+		err = staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
+		if err == nil {
+			err = a.runGuarded(ctx, execution.Options{RehearsedRows: a.request.AuthorRows}, func(ctx context.Context) error {
+				a.guard.SetActivity("repairing before the fence")
+				if err := staged.PrepareFence(ctx, a.transaction); err != nil {
+					return err
+				}
+				return a.executeFence(ctx)
+			})
+		}
+		contention, _ := errors.AsType[*ContentionError](err)
+		canRetry := contention != nil && (contention.Kind == ContentionLock || (contention.Kind == ContentionTimeout && a.isFenced))
+		if !canRetry || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
+			return err
+		}
+	}
+}
+
+func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
+	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+		if err := early.Prepare(ctx); err != nil {
+			return err
+		}
+		batch := &pgx.Batch{}
+		err := a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: true, IsCharged: true, IsRelaxed: a.isRelaxed()})
+		if err != nil {
+			return err
+		}
+		a.isFenced = true
+		a.guard.SetActivity("locking the tables to mirror")
+		early.QueueLocks(batch)
+		if a.request.Staged.NeedsGate() {
+			a.guard.QueueActivity(batch, "closing the gate")
+			batch.Queue(`SELECT pgland.close_gate($1)`, a.transaction.Secret)
+		}
+		a.guard.QueueActivity(batch, "starting the mirror")
+		early.QueueWork(batch)
+		a.guard.QueueCommit(batch)
+		err = a.transaction.Send(ctx, batch)
+		a.isFenced = err != nil
+		return err
+	})
+}
+
+func (a *attempt) queueTableLocks(batch *pgx.Batch) {
+	a.queueFileLocks(batch)
+	if a.request.Staged != nil {
+		a.guard.QueueActivity(batch, "locking the tables to swap")
+		a.request.Staged.QueueLocks(batch)
+	}
+}
+
+func (a *attempt) queueStagedQueries(batch *pgx.Batch) {
+	var parts []execution.Part
+	for _, id := range a.request.Staged.ListFencedSteps() {
+		parts = append(parts, execution.Part{Step: id, SQL: a.request.Staged.GetFencedSQL(id)})
+	}
+	a.transaction.QueueParts(batch, parts, false)
+}

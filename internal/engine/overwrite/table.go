@@ -1,0 +1,124 @@
+package overwrite
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/internal/sql/catalog"
+)
+
+// ErrInvalidRecord means that a write does not have the columns of its table.
+var ErrInvalidRecord = errors.New("a captured row does not match the columns of its table")
+
+// table is a root table under one Rule. It is immutable.
+type table struct {
+	*catalog.Table
+	exemptions map[int]Exemption
+	// protectedColumns omits the generated and the allowed columns.
+	protectedColumns []column
+	// comparedColumns are those of them that a baseline stores.
+	comparedColumns []column
+	keyIndexes      []int
+	// keyFormat determines the result of formatRowKey.
+	keyFormat string
+	// rehearsed is nil if the rule has no baseline, or if that has no row of the table.
+	rehearsed *TableBaseline
+}
+
+type column struct {
+	name string
+	// index is the position in the root table.
+	index  int
+	kind   valueKind
+	format string
+	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
+	rehearsedIndex int
+}
+
+func (r *Rule) newTable(root *catalog.Table) *table {
+	created := &table{Table: root, exemptions: r.Analysis.Tables[root.QualifiedName].Exemptions, rehearsed: r.Baseline.findTable(root)}
+	for _, name := range root.Key {
+		index := root.FindColumn(name)
+		created.keyIndexes = append(created.keyIndexes, index)
+		created.keyFormat += fmt.Sprintf("%q %s;", name, getValueFormat(r.catalog, root.Columns[index]))
+	}
+	for index, definition := range root.Columns {
+		if !r.IsProtected(root, definition) {
+			continue
+		}
+		protected := column{name: definition.Name, index: index, kind: getValueKind(definition), format: getValueFormat(r.catalog, definition), rehearsedIndex: -1}
+		if created.hasRehearsedKey() {
+			protected.rehearsedIndex = slices.IndexFunc(created.rehearsed.Columns, func(stored ColumnBaseline) bool {
+				return stored.Name == protected.name && stored.Format == protected.format
+			})
+		}
+		created.protectedColumns = append(created.protectedColumns, protected)
+		if r.isCompared(root, definition) {
+			created.comparedColumns = append(created.comparedColumns, protected)
+		}
+	}
+	return created
+}
+
+func (t *table) hasRehearsedKey() bool {
+	return t.rehearsed != nil && t.rehearsed.KeyFormat == t.keyFormat
+}
+
+// mayOmitReplacement reports whether the rehearsal may have changed protected, without an exemption, in a row that the baseline lacks.
+func (t *table) mayOmitReplacement(protected column) bool {
+	switch {
+	case t.rehearsed == nil:
+		return false
+	case t.rehearsed.isUnknown:
+		return slices.Contains(t.comparedColumns, protected)
+	}
+	return t.rehearsed.IsTruncated && protected.rehearsedIndex >= 0 && t.rehearsed.Columns[protected.rehearsedIndex].IsAtRisk
+}
+
+// version is one version of a row. Its leaf is nil if the row does not exist.
+type version struct {
+	leaf *catalog.Table
+	// record is in the text format of record_out.
+	record string
+}
+
+// parseVersion returns the values in the order of t.Columns, or nil if the row does not exist.
+func (t *table) parseVersion(row version) ([]value, error) {
+	if row.leaf == nil {
+		return nil, nil
+	}
+	values := make([]value, len(t.Columns))
+	scanner := pgtype.NewCompositeTextScanner(nil, []byte(row.record))
+	for index, definition := range row.leaf.Columns {
+		if index >= len(t.Columns) || t.Columns[index].Name != definition.Name {
+			index = t.FindColumn(definition.Name)
+		}
+		if index < 0 || !scanner.Next() {
+			return nil, fmt.Errorf("%w: %s.%s", ErrInvalidRecord, row.leaf.QualifiedName, definition.Name)
+		}
+		values[index] = value{text: string(scanner.Bytes()), isNull: scanner.Bytes() == nil}
+	}
+	return values, nil
+}
+
+// formatRowKey returns the key of row. In a table without a key, that is a hash of all its values.
+func (t *table) formatRowKey(row []value) string {
+	if len(t.Key) > 0 {
+		texts := make([]string, len(t.Key))
+		for position, index := range t.keyIndexes {
+			texts[position] = row[index].text
+		}
+		return rowlog.FormatKey(t.Key, texts)
+	}
+	var encoded []byte
+	for _, cell := range row {
+		encoded = appendField(encoded, string(newDigest(cell, kindOther)))
+	}
+	return strconv.FormatUint(xxhash.Sum64(encoded), 36)
+}

@@ -1,0 +1,284 @@
+package series
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/syntax"
+	"github.com/pgland/pgland/model"
+)
+
+// comparedRangeCount is the number of ranges of equal size that a rehearsal executes.
+const comparedRangeCount = 16
+
+// deferredConstraintsQuery lists the INITIALLY DEFERRED constraints that SET CONSTRAINTS can name. It rejects a name that one which is not deferrable shares.
+const deferredConstraintsQuery = `
+	SELECT coalesce(pg_catalog.string_agg(name, ', '), '') FROM (
+	  SELECT pg_catalog.format('%I.%I', nspname, conname) AS name FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
+	  WHERE pg_catalog.has_schema_privilege(n.oid, 'USAGE') AND pgland.is_user_schema(nspname) AND NOT pg_catalog.starts_with(conname, 'pgland_')
+	  GROUP BY 1 HAVING pg_catalog.bool_or(condeferred) AND pg_catalog.bool_and(condeferrable)) constraints`
+
+// Rehearse rehearses the file as written in session, which is connected to a branch, and then in parts.
+func (d *Division) Rehearse(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) (*rehearsal.Rehearsal, error) {
+	isRepeated := false
+	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, d.tables, d.file, rehearsal.Hooks{
+		ValidateEffect: validateEffect,
+		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (err error) {
+			isRepeated = true
+			if rehearsed.FailedCheck == nil {
+				err = d.compareParts(ctx, rehearsed, replay)
+			}
+			return err
+		},
+	})
+	if err == nil && !isRepeated {
+		return nil, d.newRefusal("the file", d.file.Batch.Line, errors.New("a second execution of it fails, so it cannot be compared with its parts"))
+	}
+	return rehearsed, err
+}
+
+// compareParts returns a *model.Refusal unless executing the file in parts gives the rows,
+// check outcomes and effects of the execution at whose end replay is.
+func (d *Division) compareParts(ctx context.Context, rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
+	for _, table := range rehearsed.Result.Tables {
+		if table.Table == d.tables.GetRoot(d.table.OID).QualifiedName && table.Inserted > 0 {
+			return d.newRefusal("the file", d.file.Batch.Line, errInsertsKeys)
+		}
+	}
+	if len(rehearsed.Result.Objects) > 0 {
+		return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("every part would change %s", rehearsed.Result.Objects[0].Name))
+	}
+	expected, middleKey, err := d.computeDigest(ctx, replay.Transaction)
+	if err == nil {
+		err = replay.Rewind(ctx)
+	}
+	if err == nil {
+		err = d.executeParts(ctx, replay, middleKey)
+	}
+	if err != nil {
+		return err
+	}
+	actual, _, err := d.computeDigest(ctx, replay.Transaction)
+	if err != nil || maps.Equal(expected, actual) {
+		return err
+	}
+	// What differs between two executions of the file as written is generated.
+	err = replay.Rewind(ctx)
+	if err == nil {
+		batch := &pgx.Batch{}
+		replay.Transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
+		err = replay.Transaction.Send(ctx, batch)
+	}
+	if err != nil {
+		return err
+	}
+	repeated, _, err := d.computeDigest(ctx, replay.Transaction)
+	if err != nil {
+		return err
+	}
+	for _, subject := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual)))) {
+		if expected[subject] == repeated[subject] && expected[subject] != actual[subject] {
+			return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("executed in parts, it differs in %s", subject))
+		}
+	}
+	return nil
+}
+
+func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, middleKey []string) error {
+	settingScripts, err := d.listSettingScripts()
+	if err != nil {
+		return err
+	}
+	var bounds [][]string
+	connection := replay.Session.GetConnection()
+	err = runWithSettings(ctx, connection, settingScripts[0], func() (err error) {
+		bounds, err = d.listComparedBounds(ctx, connection, middleKey)
+		return err
+	})
+	if err != nil {
+		return convertQueryError(err, d.key)
+	}
+	var deferredNames string
+	err = connection.QueryRow(ctx, deferredConstraintsQuery).Scan(&deferredNames)
+	if err != nil {
+		return err
+	}
+	keyRange := KeyRange{Key: d.key}
+	_, temporaryTables, err := d.restrictFile(keyRange)
+	if err != nil {
+		return err
+	}
+	tableHashes := map[string]string{}
+	for _, upper := range append(bounds, nil) {
+		keyRange.Lower = keyRange.Upper
+		keyRange.Upper = upper
+		err := d.executePart(ctx, replay.Transaction, keyRange, deferredNames)
+		_, isRewriteError := errors.AsType[*execution.RewriteError](err)
+		refusal, isRefusal := errors.AsType[*model.Refusal](err)
+		switch {
+		case isRewriteError:
+			return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("a part fails, although the whole file does not: %w", err))
+		case isRefusal && refusal.Reason == model.ReasonCheckFailed:
+			refusal.Message = "a part fails, although the whole file does not: " + refusal.Message
+			refusal.Hint = "Every part must pass every check. Let the check select rows of pgland_new or of the batch table, without an aggregate."
+			return refusal
+		case isRefusal:
+			return d.newRefusal("the file", cmp.Or(refusal.Line, d.file.Batch.Line), errors.New("a part fails, although the whole file does not: "+refusal.Message))
+		case err != nil:
+			return err
+		}
+		err = d.compareRepeatedTables(ctx, connection, temporaryTables, tableHashes)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listComparedBounds includes middleKey, which may be nil, so that the written rows are divided even if they are close together.
+func (d *Division) listComparedBounds(ctx context.Context, querier catalog.Querier, middleKey []string) ([][]string, error) {
+	isMiddle := "false"
+	if middleKey != nil {
+		isMiddle = d.key.formatComparison("", "=", middleKey)
+	}
+	rows, _ := querier.Query(ctx, fmt.Sprintf(`
+		SELECT ARRAY[%s] FROM (SELECT %s, pg_catalog.row_number() OVER (ORDER BY %s) AS pgland_number FROM %s) numbered
+		WHERE pgland_number %% (SELECT pg_catalog.count(*) / %d + 1 FROM %[4]s) = 0 OR %[6]s ORDER BY pgland_number`,
+		d.key.formatColumns("%s::pg_catalog.text"), d.key.formatColumns("%s"), d.key.formatColumns("%s USING <"), d.key.Table, comparedRangeCount, isMiddle))
+	return pgx.CollectRows(rows, pgx.RowTo[[]string])
+}
+
+// executePart runs the steps for keyRange. Its checks and effects see the row images of only this part.
+func (d *Division) executePart(ctx context.Context, transaction *execution.Transaction, keyRange KeyRange, deferredNames string) error {
+	file, temporaryTables, err := d.restrictFile(keyRange)
+	if err != nil {
+		return err
+	}
+	program, err := execution.NewProgram(file, d.tables)
+	if err != nil {
+		return err
+	}
+	var parts []execution.Part
+	if keyRange.Lower != nil && deferredNames != "" {
+		// The previous part's deferred triggers have made every constraint immediate.
+		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS " + deferredNames + " DEFERRED", IsSmall: true})
+	}
+	for name := range temporaryTables {
+		parts = append(parts, execution.Part{
+			Step: execution.Step{Kind: execution.StepStatement}, SQL: "DROP TABLE IF EXISTS pg_temp." + syntax.QuoteIdentifier(name) + " CASCADE", IsSmall: true,
+		})
+	}
+	for _, step := range program.ListSteps() {
+		part := execution.Part{Step: step}
+		if step.Kind == execution.StepStatement {
+			part.SQL = file.Statements[step.Index].SQL
+		} else {
+			part.SQL, err = program.BindQuery(step, transaction.GetCaptureNumber())
+		}
+		if err != nil {
+			return err
+		}
+		parts = append(parts, part)
+	}
+	batch := &pgx.Batch{}
+	transaction.QueueParts(batch, parts, true)
+	err = transaction.Send(ctx, batch)
+	if err != nil {
+		return err
+	}
+	return transaction.VerifyChecks()
+}
+
+// digest has sums that do not depend on the order of an execution's writes, by a description of what they cover.
+type digest map[string]uint64
+
+// tableSums has the sums of hashes of one table's added rows, less those of its removed rows.
+type tableSums struct {
+	rows uint64
+	// values and keyedValues are by column. The second hashes each value with its row's key.
+	values      []uint64
+	keyedValues []uint64
+}
+
+func (s *tableSums) addRow(table *catalog.Table, row model.Row, sign uint64) {
+	if row == nil {
+		return
+	}
+	var keyHash uint64
+	var rowHash uint64
+	for _, name := range table.Key {
+		keyHash = combineHash(keyHash, row[name])
+	}
+	for index, column := range table.Columns {
+		value := row[column.Name]
+		rowHash = combineHash(rowHash, value)
+		s.values[index] += sign * combineHash(0, value)
+		s.keyedValues[index] += sign * combineHash(keyHash, value)
+	}
+	s.rows += sign * rowHash
+}
+
+func combineHash(seed uint64, value *string) uint64 {
+	var hash xxhash.Digest
+	hash.ResetWithSeed(seed)
+	if value == nil {
+		return ^hash.Sum64()
+	}
+	_, _ = hash.WriteString(*value) // It never fails.
+	return hash.Sum64()
+}
+
+// computeDigest also returns the key of the middle write to the batch table, or nil.
+func (d *Division) computeDigest(ctx context.Context, transaction *execution.Transaction) (result digest, middleKey []string, err error) {
+	outcome := transaction.GetOutcome()
+	remainingWriteCount := (execution.CountWrites(outcome.Result.Tables, d.tables.GetRoot(d.table.OID).QualifiedName) + 1) / 2
+	sums := map[*catalog.Table]*tableSums{}
+	batch := &pgx.Batch{}
+	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
+		root := d.tables.GetTable(write.Table.RootOID)
+		if sums[root] == nil {
+			sums[root] = &tableSums{values: make([]uint64, len(root.Columns)), keyedValues: make([]uint64, len(root.Columns))}
+		}
+		sums[root].addRow(root, write.After, 1)
+		sums[root].addRow(root, write.Before, ^uint64(0))
+		if root.OID == d.table.RootOID {
+			remainingWriteCount--
+			if remainingWriteCount == 0 && write.Before != nil && !write.IsEscaped {
+				middleKey, _ = rowlog.GetValues(write.Before, d.key.Columns)
+			}
+		}
+		return nil
+	})
+	err = transaction.Send(ctx, batch)
+	result = digest{}
+	for table, sum := range sums {
+		result["the rows of "+table.QualifiedName] = sum.rows
+		for index, column := range table.Columns {
+			result["the column "+table.QualifiedName+"."+column.Name] = sum.values[index]
+			result["the column "+table.QualifiedName+"."+column.Name+" of some keys"] = sum.keyedValues[index]
+		}
+	}
+	for _, table := range outcome.Result.Tables {
+		result["its count of inserts into "+table.Table] = uint64(table.Inserted)
+		result["its count of updates in "+table.Table] = uint64(table.Updated)
+		result["its count of deletes from "+table.Table] = uint64(table.Deleted)
+	}
+	for _, effect := range outcome.Effects {
+		result["the count of effects for "+effect.Destination]++
+		result["the effect keys for "+effect.Destination] += combineHash(0, &effect.IdempotencyKey)
+		result["the effect payloads for "+effect.Destination] += xxhash.Sum64(effect.Payload)
+		result["the effects for "+effect.Destination] += combineHash(xxhash.Sum64(effect.Payload), &effect.IdempotencyKey)
+	}
+	return result, middleKey, err
+}

@@ -1,0 +1,100 @@
+package series_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/engine/series"
+	"github.com/pgland/pgland/model"
+)
+
+func TestValueOfTheWholeFileIsNotComputedInEachPart(t *testing.T) {
+	t.Parallel()
+	connection := connectRunner(t, installtest.NewDatabase(t, schemaSQL)).GetConnection()
+	const sample = "UPDATE accounts SET balance = 0 WHERE owner_id IN (SELECT id FROM owners TABLESAMPLE BERNOULLI (50)"
+	formatInsert := func(subquery string) string { return "INSERT INTO ledger SELECT 0, (" + subquery + ") FROM accounts a" }
+	for sql, expectedMessage := range map[string]string{
+		sample + ")":                "TABLESAMPLE",
+		sample + " REPEATABLE (1))": "",
+		formatInsert("SELECT total * sum(a.balance) FROM owners WHERE id = 1"):                         "aggregates",
+		formatInsert("SELECT total * sum(balance) FROM owners WHERE id = 1"):                           "aggregates",
+		formatInsert("SELECT (SELECT max(a.balance)) FROM owners WHERE id = 1"):                        "aggregates",
+		formatInsert("SELECT sum(a.balance) FROM generate_series(1, 1) n"):                             "aggregates",
+		formatInsert("SELECT count(*) FROM cards WHERE account_id = a.id"):                             "",
+		formatInsert("SELECT sum(fee * a.balance) FROM cards WHERE account_id = a.id"):                 "",
+		formatInsert("SELECT sum(c.fee) FROM cards c JOIN owners ON owners.id = 1"):                    "",
+		formatInsert("SELECT sum(cards.fee) + count(cards) FROM cards"):                                "",
+		formatInsert("SELECT sum(a.balance) FILTER (WHERE fee > 1) FROM cards"):                        "",
+		formatInsert("SELECT sum(n) + sum(n.n) FROM generate_series(1, a.balance) n"):                  "",
+		formatInsert("SELECT sum(generate_series.generate_series) FROM generate_series(1, a.balance)"): "",
+		formatInsert("SELECT sum(fee) + sum(q.fee) FROM (SELECT fee FROM cards) q"):                    "",
+		formatInsert("SELECT sum(a.balance) OVER () FROM owners WHERE id = 1"):                         "",
+	} {
+		_, err := bindSource(t, connection, batchAccounts+sql)
+		if expectedMessage == "" {
+			assert.NoError(t, err, sql)
+		} else {
+			assert.ErrorContains(t, err, expectedMessage, sql)
+		}
+	}
+}
+
+func TestRehearsalChecksDeferredConstraintsAfterEachPart(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);
+		CREATE TABLE orders (id int PRIMARY KEY);
+		CREATE TABLE order_lines (order_id int REFERENCES orders DEFERRABLE INITIALLY DEFERRED);
+		INSERT INTO nodes SELECT n, nullif(n - 1, 0) FROM generate_series(1, 40) n;
+		INSERT INTO orders SELECT generate_series(1, 40); INSERT INTO order_lines TABLE orders;`)
+	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch nodes\nDELETE FROM nodes"), "a part fails")
+	assert.NoError(t, rehearseSource(t, database, `-- pgland:batch orders
+		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`))
+}
+
+func TestRehearsalKeepsADeferrableConstraintImmediateInEachPart(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE items (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE);
+		INSERT INTO items SELECT n, CASE WHEN n < 20 THEN 2 * n ELSE n + 100 END FROM generate_series(1, 60) n;`)
+	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch items\nUPDATE items SET rank = rank + 1; UPDATE items SET rank = -rank"), "a part fails")
+}
+
+// This is expected to fail: SET CONSTRAINTS cannot tell two constraints of one name and schema apart.
+func TestRehearsalDefersAConstraintThatSharesItsName(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE orders (id int PRIMARY KEY);
+		CREATE TABLE order_lines (order_id int CONSTRAINT order_key REFERENCES orders INITIALLY DEFERRED);
+		CREATE TABLE notes (order_id int CONSTRAINT order_key REFERENCES orders);
+		INSERT INTO orders SELECT generate_series(1, 40); INSERT INTO order_lines TABLE orders;`)
+	require.ErrorContains(t, rehearseSource(t, database, `-- pgland:batch orders
+		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`), "a part fails")
+	t.Skip("expected failure: the rehearsal checks the deferred constraint at once in each part but the first")
+}
+
+// This is expected to fail: the rehearsal's ranges have other bounds than the parts that land.
+func TestRehearsalFindsASelfReferenceAcrossAPartBound(t *testing.T) {
+	t.Parallel()
+	const source = "-- pgland:batch nodes\nDELETE FROM nodes"
+	database := installtest.NewDatabase(t, `CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes); CREATE INDEX ON nodes (parent_id);
+		INSERT INTO nodes SELECT n, CASE n WHEN 1001 THEN 1000 END FROM generate_series(1, 1200) n;`)
+	require.NoError(t, rehearseSource(t, database, source))
+	connection := connectRunner(t, database).GetConnection()
+	division, err := bindSource(t, connection, source)
+	require.NoError(t, err)
+	var previous *series.KeyRange
+	executeNextPart := func() error {
+		keyRange, err := division.FindNextRange(t.Context(), connection, previous, series.FindNextStep(nil, model.Result{}).KeyCount)
+		require.NoError(t, err)
+		previous = &keyRange
+		sql, err := division.FormatPart(keyRange)
+		require.NoError(t, err)
+		_, err = database.Connect(t).Exec(t.Context(), sql)
+		return err
+	}
+	require.NoError(t, executeNextPart())
+	require.ErrorContains(t, executeNextPart(), "nodes_parent_id_fkey")
+	t.Skip("expected failure: the rehearsal passed, but the second part deletes a row that the third references")
+}

@@ -1,0 +1,170 @@
+package shadow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/proposal"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	// copyRowDuration and setupDuration estimate a shadow landing's time.
+	copyRowDuration = 2 * time.Microsecond
+	setupDuration   = 500 * time.Millisecond
+	// maxRowWriteDuration is more than a rehearsal takes to write a row.
+	maxRowWriteDuration = 100 * time.Microsecond
+	// maxReadTableCount bounds the time of planning, which grows faster than the number of foreign keys.
+	maxReadTableCount = 300
+	// minBatchTimeout is the least time that one statement may take on one batch.
+	minBatchTimeout = 5 * time.Second
+	// selectNowSQL returns the transaction's time in a form that no setting affects.
+	selectNowSQL = `SELECT pg_catalog.to_json(pg_catalog.now())`
+)
+
+// EstimateDuration returns the time that a shadow landing of a rehearsed proposal
+// should take, and false if the strategy does not fit.
+func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duration, bool) {
+	if evidence.Shadow == nil || evidence.Shadow.Obstacle != nil || !config.IsEnabled {
+		return 0, false
+	}
+	return setupDuration + time.Duration(evidence.Shadow.CopiedRowCount)*copyRowDuration, true
+}
+
+// Assessor decides on a branch whether the strategy fits a rehearsal.
+type Assessor struct {
+	Config Config
+	// Connect opens a further runner session on the branch.
+	Connect func(context.Context) (*execution.Session, error)
+	// MustCompare forbids leaving the comparison to the landing, which is otherwise done
+	// if the rehearsal took less than Config.MinDuration, or much less than staging would.
+	MustCompare bool
+}
+
+// Assess makes a plan, and compares its result with that of the rehearsal. whole is in the
+// rehearsal's transaction, after its steps. No other transaction may write on the branch.
+func (a Assessor) Assess(ctx context.Context, whole *execution.Session, rehearsed *rehearsal.Rehearsal) (*rehearsal.ShadowAssessment, error) {
+	assessment := &rehearsal.ShadowAssessment{}
+	for _, counts := range rehearsed.Result.Tables {
+		assessment.WrittenRowCount += counts.Inserted + counts.Updated + counts.Deleted
+		assessment.WrittenTables = append(assessment.WrittenTables, counts.Table)
+	}
+	err := a.completeAssessment(ctx, whole, rehearsed, assessment)
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	code := sqlstate.GetCode(err)
+	switch {
+	case err == nil:
+		return assessment, nil
+	case isRefusal && refusal.Reason == model.ReasonUnsupported:
+		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
+	case ctx.Err() == nil && (isRefusal || (code != "" && code != pgerrcode.AdminShutdown)):
+		declination := newDeclination("that fails: %v", err)
+		if code == pgerrcode.QueryCanceled {
+			declination.SQLState = code
+		}
+		return &rehearsal.ShadowAssessment{Obstacle: declination}, nil
+	}
+	return nil, err
+}
+
+func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Session, rehearsed *rehearsal.Rehearsal, assessment *rehearsal.ShadowAssessment) (err error) {
+	// Planning takes any SQL and shares no state, so its defect must only decline this proposal.
+	defer func() {
+		defect := recover()
+		if defect != nil {
+			err = newDeclination("that fails, which is a defect of pgland: %v", defect)
+		}
+	}()
+	if rehearsed.Program.SetvalMode != footprint.SetvalForbidden || len(rehearsed.Result.Objects) > 0 {
+		return newDeclination("the proposal creates a table, refreshes a view or can call setval")
+	}
+	if len(rehearsed.ReadTables) > maxReadTableCount {
+		return newDeclination("it reads %d tables, and the limit is %d", len(rehearsed.ReadTables), maxReadTableCount)
+	}
+	err = checkExplicitLocks(rehearsed)
+	if err != nil {
+		return err
+	}
+	var now time.Time
+	// whole is idle for as long as the other sessions work.
+	err = whole.GetConnection().QueryRow(ctx, selectNowSQL+`, pg_catalog.set_config('idle_in_transaction_session_timeout', '0', true)`).Scan(&now, nil)
+	if err != nil {
+		return err
+	}
+	rehearsedDuration := execution.SumDurations(rehearsed.Evidence.Durations)
+	connect := func(ctx context.Context) (*execution.Session, error) {
+		return a.connectWithTimeout(ctx, max(minBatchTimeout, rehearsedDuration/2))
+	}
+	trial := &job{stager: &Stager{}, workers: make([]*execution.Session, min(a.Config.WorkerCount, maxBranchWorkers))}
+	defer trial.closeWorkers()
+	trial.workers[0], err = connect(ctx)
+	if err != nil {
+		return err
+	}
+	expected := expectation{Evidence: &rehearsed.Evidence, writes: rehearsed.Result.Tables, accessedOIDs: rehearsed.Evidence.AccessedTables}
+	trial.plan, err = newPlan(ctx, trial.workers[0].GetConnection(), rehearsed.Program, expected, now, a.Config)
+	if err != nil {
+		return err
+	}
+	trial.bindScripts()
+	assessment.CopiedRowCount = trial.countCopiedRows()
+	for _, read := range trial.listLiveLookups() {
+		if read.isTotal {
+			assessment.UnlinkedTables = addDistinct(assessment.UnlinkedTables, read.root.QualifiedName)
+		}
+	}
+	// A slow search for few rows lands in place.
+	writeDuration := min(rehearsedDuration, time.Duration(assessment.WrittenRowCount)*maxRowWriteDuration)
+	isLikelyPlan := writeDuration >= max(a.Config.MinDuration.Duration(), time.Duration(assessment.CopiedRowCount)*copyRowDuration/2)
+	assessment.IsCompared = a.MustCompare || isLikelyPlan
+	if !assessment.IsCompared {
+		return nil
+	}
+	return trial.compareWithRehearsal(ctx, connect, whole.GetConnection(), rehearsed)
+}
+
+// connectWithTimeout limits each statement to timeout. One that is as slow for a batch
+// as for all rows, such as a scan of another table, thereby becomes an obstacle.
+func (a Assessor) connectWithTimeout(ctx context.Context, timeout time.Duration) (*execution.Session, error) {
+	loginContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	session, err := a.Connect(loginContext)
+	if err != nil && loginContext.Err() != nil && ctx.Err() == nil {
+		// See pgland.protect_runner_identity.
+		return nil, newDeclination("a second login exceeded %s, as it does if the file has dynamic SQL and a view or policy can use the role's name", timeout)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, err = session.GetConnection().Exec(ctx, fmt.Sprintf(`SET statement_timeout = %d`, timeout.Milliseconds()))
+	return session, err
+}
+
+// RehearseAndCompare rehearses file in session, and returns its refusal, or the obstacle that a comparison finds.
+func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Session, file *proposal.File, validateEffect func(model.Effect) error) error {
+	a.MustCompare = true
+	_, err := rehearsal.Run(ctx, session, file, validateEffect, func(rehearsed *rehearsal.Rehearsal) error {
+		if rehearsed.FailedCheck != nil {
+			index := slices.IndexFunc(rehearsed.Result.Checks, func(check model.CheckResult) bool { return !check.Passed })
+			if index < 0 {
+				return rehearsed.FailedCheck
+			}
+			return &failedCheckError{rehearsed.FailedCheck, rehearsed.Result.Checks[index]}
+		}
+		assessment, err := a.Assess(ctx, session, rehearsed)
+		if err == nil && assessment.Obstacle != nil {
+			return assessment.Obstacle
+		}
+		return err
+	})
+	return err
+}

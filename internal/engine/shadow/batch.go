@@ -1,0 +1,297 @@
+package shadow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/engine/execution"
+)
+
+const (
+	// Setting statement_index to text makes the capture trigger of any live table fail.
+	enterSQL = `SELECT set_config('pgland.shadow_secret', $1, true), set_config('pgland.statement_index', 'staging', true),
+		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('random_page_cost', '0.25', true),
+		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true), set_config('jit', 'off', true)`
+	verifyJobSQL = `SELECT pgland_shadow.verify_job($1, $2)`
+	leaveSQL     = `SELECT set_config(name, NULL, true)
+		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem, jit,
+		  enable_seqscan, enable_bitmapscan, enable_hashjoin, enable_mergejoin}' || $1::text[]) name`
+	// With 'off', pgland's own statements use indexes whatever the estimates are.
+	allowScansSQL = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true),
+		set_config('enable_hashjoin', $1, true), set_config('enable_mergejoin', $1, true)`
+	labelRowsSQL    = `SELECT set_config('pgland.staged_statement', $1, true)`
+	beginStagingSQL = `BEGIN ISOLATION LEVEL REPEATABLE READ`
+	// futureSnapshot sees every transaction.
+	futureSnapshot = "9000000000000000000:9000000000000000000:"
+)
+
+// repairMode says what a repair does with the rows that the mirror maintains.
+type repairMode int
+
+const (
+	// modeStage replaces them. The mirror is off.
+	modeStage repairMode = iota
+	// modeStart is like modeStage, inside the fence that starts the mirror. The keys
+	// stay in the log, so their checks, effects and counts are left to the next round.
+	modeStart
+	// modeCompare leaves them to the running mirror, and notes the keys that differ.
+	modeCompare
+	// modeFinal overwrites them, inside the landing's fence.
+	modeFinal
+	// modeSwap is like modeStage, inside the landing's fence of a job that has no mirror.
+	modeSwap
+	// modeRehearse stores nothing.
+	modeRehearse
+)
+
+func (m repairMode) replacesRows() bool { return m == modeStage || m == modeStart || m == modeSwap }
+
+func (j *job) getMode() repairMode {
+	if j.mirror.isRunning() {
+		return modeCompare
+	} else if j.findings != nil {
+		return modeRehearse
+	}
+	return modeStage
+}
+
+// stagingBatch queues the statements of one transaction for one round trip.
+type stagingBatch struct {
+	*pgx.Batch
+	job  *job
+	mode repairMode
+	// isRange is true if the rows are staged for the first time.
+	isRange bool
+	// isPartial is true if the batch leaves logged keys unrepaired. The derived tables and the copies
+	// can then be older than its snapshot, so a failure that depends on them may be true of no state.
+	isPartial bool
+	// results are complete once the batch has been sent.
+	results []*batchResult
+	// loadedKeyCount is the number of keys that were read from the logs.
+	loadedKeyCount int64
+	// snapshot is the one from which on they were read.
+	snapshot string
+}
+
+// prepareStatements prepares every statement that the batches of a worker, or else those of the landing's session, repeat.
+func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWorker bool) error {
+	statements := []string{verifyJobSQL, enterSQL, leaveSQL, allowScansSQL, labelRowsSQL, j.formatUnseenDifferences()}
+	for _, s := range j.listRepairedScripts() {
+		statements = append(statements, s.listRepairStatements(isWorker)...)
+		if isWorker {
+			statements = append(statements, s.listOtherStatements()...)
+		}
+	}
+	for index := 0; !isWorker && index < len(j.inPlaceScripts); index++ {
+		statements = append(statements, j.inPlaceScripts[index].loadChanges, j.inPlaceScripts[index].write)
+	}
+	return pgx.BeginFunc(ctx, connection, func(pgx.Tx) error {
+		settings := &pgx.Batch{}
+		j.queueSettings(settings)
+		err := connection.SendBatch(ctx, settings).Close()
+		if err != nil {
+			return err
+		}
+		for _, sql := range slices.DeleteFunc(statements, func(sql string) bool { return sql == "" }) {
+			_, err = connection.Prepare(ctx, sql, sql)
+			if err != nil {
+				return fmt.Errorf("prepare %.80q: %w", sql, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (j *job) listRepairedScripts() []*script {
+	return slices.DeleteFunc(slices.Clone(j.scripts), func(s *script) bool { return s.isConstant })
+}
+
+// beginBatch starts a transaction with one snapshot.
+func (j *job) beginBatch() *stagingBatch {
+	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j, mode: j.getMode()}
+	batch.Queue(beginStagingSQL)
+	if j.id != 0 {
+		// The lock precedes the snapshot, so no batch of a previous server commits after adopt_job.
+		batch.Queue(`LOCK TABLE ` + j.getProgressName() + ` IN ROW EXCLUSIVE MODE`)
+		batch.Queue(verifyJobSQL, j.id, j.secret)
+	}
+	batch.queueEntry()
+	return batch
+}
+
+// beginDDLBatch is beginBatch for the creation of temporary objects, which must fire no event trigger.
+func (j *job) beginDDLBatch() *stagingBatch {
+	batch := j.beginBatch()
+	batch.Queue(execution.DisableEventTriggersSQL)
+	return batch
+}
+
+func (b *stagingBatch) queueEntry() {
+	b.queueAddedSettingCheck()
+	b.Queue(enterSQL, b.job.secret)
+	b.Queue(allowScansSQL, "off")
+	b.job.queueSettings(b.Batch)
+}
+
+// queueExit undoes queueEntry, in a transaction that continues.
+func (b *stagingBatch) queueExit() {
+	b.Queue(leaveSQL, slices.Collect(maps.Keys(b.job.settings)))
+}
+
+// queueLoggedKeys loads the keys whose changes snapshot does not see.
+func (b *stagingBatch) queueLoggedKeys(snapshot string) {
+	b.snapshot = snapshot
+	for _, s := range b.job.listRepairedScripts() {
+		var furtherKeys []string
+		if b.mode == modeFinal && s.table != nil {
+			furtherKeys = b.job.mirror.differingKeys.listKeys(s.table.OID)
+		}
+		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys).Exec(b.countLoadedKeys)
+	}
+}
+
+func (b *stagingBatch) countLoadedKeys(tag pgconn.CommandTag) error {
+	b.loadedKeyCount += tag.RowsAffected()
+	if b.loadedKeyCount > maxLoggedKeys {
+		return &restartError{cause: fmt.Sprintf("more than %d staged rows changed at once", maxLoggedKeys)}
+	}
+	return nil
+}
+
+// queueTotalChanges ends the job if a change that b.snapshot does not see can affect any key of s.
+func (b *stagingBatch) queueTotalChanges(s *script) {
+	for _, change := range s.findTotalChanges {
+		b.Queue(change.sql, cmp.Or(b.snapshot, futureSnapshot)).QueryRow(func(row pgx.Row) error {
+			var hasChanged bool
+			err := row.Scan(&hasChanged)
+			if err != nil || !hasChanged {
+				return err
+			}
+			return &restartError{cause: fmt.Sprintf("%s changed, and no equality says which rows of %s depend on it", change.tableName, s.description)}
+		})
+	}
+}
+
+func (b *stagingBatch) queueAll(statements []string) {
+	for _, sql := range statements {
+		b.Queue(sql)
+	}
+}
+
+// queueRepair stages the loaded keys of all units again, and the keys that this affects in turn.
+func (b *stagingBatch) queueRepair() {
+	for _, s := range b.job.scripts {
+		b.Queue(allowScansSQL, "off")
+		b.queueTotalChanges(s)
+		if s.loadDerivedKeys != "" {
+			b.Queue(s.loadDerivedKeys).Exec(b.countLoadedKeys)
+		}
+		if !s.isConstant {
+			b.queueKeys(s)
+		}
+	}
+	b.queueRemoval(b.job.listRepairedScripts()...)
+	b.queueStores(b.job.listRepairedScripts()...)
+}
+
+// overwrites is true if b updates the staged rows of its keys instead of deleting and
+// inserting them. That usually touches no index, but cannot resolve a unique conflict.
+func (b *stagingBatch) overwrites(s *script) bool {
+	return s.isMirrored() && (b.mode == modeFinal || (b.mode.replacesRows() && !b.isRange && !s.table.canConflict()))
+}
+
+// compares is true if the mirror has written the results of s.
+func (b *stagingBatch) compares(s *script) bool { return b.mode == modeCompare && s.isMirrored() }
+
+func (b *stagingBatch) queueRemoval(scripts ...*script) {
+	b.Queue(allowScansSQL, "off")
+	for _, s := range scripts {
+		if b.mode.replacesRows() && !b.overwrites(s) {
+			b.queueAll(s.removeOwn)
+		}
+		if !b.compares(s) {
+			b.queueAll(s.removeAdded)
+		}
+	}
+}
+
+// queueKeys runs the steps for the loaded keys.
+func (b *stagingBatch) queueKeys(s *script) {
+	b.queueFill(s, s.fillKeys)
+	result := b.queueSteps(s, s.repairSteps)
+	b.Queue(s.listKeys).QueryRow(func(row pgx.Row) error { return row.Scan(&result.keys, &result.hashes) })
+}
+
+// queueFill queues a result of formatFill, if s has a table.
+func (b *stagingBatch) queueFill(s *script, sql string, arguments ...any) {
+	if s.projected != nil {
+		b.queueStep(boundStep{stagedStep: s.projected, sql: sql}, nil, arguments...)
+	} else if s.table != nil {
+		b.Queue(sql, arguments...)
+	}
+}
+
+// queueSteps runs steps on the rows in the workspace.
+func (b *stagingBatch) queueSteps(s *script, steps []boundStep) *batchResult {
+	result := b.addResult(s.unit)
+	b.Queue(allowScansSQL, "on")
+	for ; len(steps) > 0 && !steps[0].isQuery(); steps = steps[1:] {
+		b.queueBoundStep(steps[0], result)
+	}
+	if s.listUpdates != "" && b.mode != modeRehearse {
+		b.queueOverwriteRule(s)
+	}
+	if b.compares(s) {
+		b.Queue(allowScansSQL, "off")
+		b.Queue(s.compare).QueryRow(func(row pgx.Row) error {
+			var keys []string
+			return errors.Join(row.Scan(&keys), b.job.mirror.addDifferingKeys(s.table.OID, keys))
+		})
+		b.Queue(allowScansSQL, "on")
+	}
+	for _, step := range steps {
+		b.queueBoundStep(step, result)
+	}
+	if s.listRows != "" && b.job.tally.hasAllRows() {
+		b.queueRowWrites(s, result)
+	}
+	if s.listWrites != "" {
+		b.Queue(s.listWrites).Query(result.readWrites)
+	}
+	return result
+}
+
+func (b *stagingBatch) addResult(source *unit) *batchResult {
+	result := newBatchResult(source)
+	b.results = append(b.results, result)
+	return result
+}
+
+// queueStores writes the workspaces of scripts to the copies, from which their keys have been removed.
+func (b *stagingBatch) queueStores(scripts ...*script) {
+	b.Queue(allowScansSQL, "off")
+	for _, s := range scripts {
+		for index := 0; !b.isRange && index < len(s.checkCopy); index++ {
+			b.queueBoundStep(s.checkCopy[index], nil)
+		}
+		switch {
+		case b.overwrites(s):
+			b.queueAll(s.overwriteOwn)
+		case b.mode.replacesRows():
+			b.queueAll(s.storeOwn)
+		case b.mode == modeRehearse:
+			b.queueWorkspaceDigests(s.unit)
+			continue
+		}
+		if !b.compares(s) {
+			b.queueAll(s.storeAdded)
+		}
+	}
+}

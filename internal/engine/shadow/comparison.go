@@ -1,0 +1,253 @@
+package shadow
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/model"
+)
+
+// A comparison stages every row on a branch, stores nothing, and requires the same rows,
+// counts, check outcomes and effects as the rehearsal, which ran the file as written.
+
+const (
+	// maxBranchWorkers stays below a branch's max_connections.
+	maxBranchWorkers = 6
+	// maxSlowdown is how many times slower than the rehearsal a comparison may be.
+	maxSlowdown          = 10
+	minComparisonTimeout = time.Minute
+)
+
+// feature is one aspect of a result, such as a count or the values of some columns.
+type feature struct {
+	description string
+	// mayBeGenerated is true if a generated value can reach the feature.
+	mayBeGenerated bool
+}
+
+// digests has a count, or a sum of hashes, for each feature of a result.
+type digests map[feature]int64
+
+// findings is what the batches of a comparison report, besides the tally.
+type findings struct {
+	mutex   sync.Mutex
+	digests digests
+}
+
+// compareWithRehearsal returns a *model.Refusal unless staging gives the result that whole has.
+// A feature is exempt if a generated value can reach it, and it differs between two stagings.
+func (j *job) compareWithRehearsal(
+	ctx context.Context, connect func(context.Context) (*execution.Session, error), whole *pgx.Conn, rehearsed *rehearsal.Rehearsal,
+) error {
+	err := j.openComparison(ctx, connect)
+	if err != nil {
+		return err
+	}
+	timeout := max(minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
+	var expected digests
+	var rehearsedError error
+	var reading panics.WaitGroup
+	reading.Go(func() { expected, rehearsedError = j.computeRehearsedDigests(ctx, whole, rehearsed) })
+	staged, err := j.computeStagedDigests(ctx, timeout)
+	reading.Wait()
+	if err != nil || rehearsedError != nil {
+		return errors.Join(err, rehearsedError)
+	}
+	differences := expected.listDifferences(staged)
+	if slices.ContainsFunc(differences, func(differing feature) bool { return differing.mayBeGenerated }) {
+		repeated, err := j.computeStagedDigests(ctx, timeout)
+		if err != nil {
+			return err
+		}
+		differences = slices.DeleteFunc(differences, func(differing feature) bool {
+			return differing.mayBeGenerated && repeated[differing] != staged[differing]
+		})
+	}
+	if len(differences) > 0 {
+		return newDeclination("its staged result differs from its rehearsal in %s", differences[0].description)
+	}
+	return nil
+}
+
+func (d digests) listDifferences(other digests) []feature {
+	features := addDistinct(slices.Collect(maps.Keys(d)), slices.Collect(maps.Keys(other))...)
+	slices.SortFunc(features, func(a, b feature) int { return strings.Compare(a.description, b.description) })
+	return slices.DeleteFunc(features, func(compared feature) bool { return d[compared] == other[compared] })
+}
+
+func (j *job) openComparison(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
+	j.stager.ValidateEffect = func(model.Effect) error { return nil } // The rehearsal has validated the effects.
+	return j.openWorkers(ctx, connect)
+}
+
+// resetDerivedTables gives each worker of a comparison empty derived tables of its own.
+func (j *job) resetDerivedTables(ctx context.Context) error {
+	for _, worker := range j.workers {
+		batch := j.beginDDLBatch()
+		w := workspace{schema: temporarySchema, isRange: true, onCommit: "PRESERVE ROWS"}
+		for _, created := range j.listJobTables(w) {
+			name := w.getJobName(created.kind, created.number)
+			batch.Queue(`DROP TABLE IF EXISTS ` + name)
+			batch.Queue(w.formatCreation(name, created.query))
+			for _, columns := range created.indexes {
+				batch.Queue(`CREATE INDEX ON ` + name + ` (` + joinColumns("", columns) + `)`)
+			}
+		}
+		err := batch.commit(ctx, worker)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gatherDerivedRows copies the rows that the other workers of a comparison have derived for u to the first.
+func gatherDerivedRows(ctx context.Context, u *unit, workers []*execution.Session) error {
+	for _, derived := range u.listDerivedTables() {
+		name := derived.getReadName(workspace{schema: temporarySchema})
+		for _, worker := range workers[1:] {
+			var rows bytes.Buffer
+			_, err := worker.GetConnection().PgConn().CopyTo(ctx, &rows, `COPY `+name+` TO STDOUT`)
+			if err == nil {
+				_, err = workers[0].GetConnection().PgConn().CopyFrom(ctx, &rows, `COPY `+name+` FROM STDIN`)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (digests, error) {
+	j.tally = newTally(j.plan)
+	j.findings = &findings{digests: digests{}}
+	err := j.resetDerivedTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stagingContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = j.stageRanges(stagingContext, fullSpeed{})
+	if err != nil && ctx.Err() == nil && errors.Is(stagingContext.Err(), context.DeadlineExceeded) {
+		return nil, newDeclination("that takes more than %s, which is over %d times as long as one transaction", timeout, maxSlowdown)
+	}
+	if err != nil {
+		return nil, err
+	}
+	batch := j.beginBatch()
+	batch.Queue(allowScansSQL, "on")
+	fenced := batch.addResult(&unit{})
+	for _, step := range j.fenced {
+		kind := map[execution.StepKind]stepKind{execution.StepCheck: kindCheck, execution.StepEffect: kindEffect}[step.Kind]
+		sql := cmp.Or(j.fencedSQL[step], wrapQuery(step, j.program.GetQuery(step).SQL+"\n"))
+		batch.queueBoundStep(boundStep{stagedStep: &stagedStep{Step: step, kind: kind}, sql: sql}, fenced)
+	}
+	err = batch.commit(ctx, j.workers[0])
+	if err != nil {
+		return nil, err
+	}
+	_, effects := j.tally.takeEffects(true)
+	var result model.Result
+	err = j.tally.addTo(&result, j.plan, nil)
+	j.findings.digests.addOutcome(result, effects, j.GeneratesValues)
+	return j.findings.digests, err
+}
+
+// comparesOwnRows is also true if reading all of t, which may be nil, is faster than parsing the rows that the rehearsal has captured.
+func (p *plan) comparesOwnRows(t *table) bool {
+	const captureCostRatio = 8
+	return t != nil && (t.isModified() || (t.isSwapped() && p.expected.getWrites(t.Table).Inserted*captureCostRatio > t.countRows()))
+}
+
+func (j *job) computeRehearsedDigests(ctx context.Context, whole *pgx.Conn, rehearsed *rehearsal.Rehearsal) (digests, error) {
+	found := &findings{digests: digests{}}
+	_, err := whole.Exec(ctx, `SAVEPOINT pgland_digests; SET LOCAL max_parallel_workers_per_gather = 3`)
+	if err != nil {
+		return nil, err
+	}
+	batch := &pgx.Batch{}
+	for _, t := range j.tables {
+		if j.comparesOwnRows(t) {
+			found.queueDigests(batch, t, t.expand(`(SELECT * FROM {table} WHERE %s)`, t.getScopeCondition()))
+		} else if t.isWritten() {
+			found.queueDigests(batch, t, j.program.FormatImage(t.Table, false, 0))
+		}
+	}
+	err = whole.SendBatch(ctx, batch).Close()
+	_, rollbackError := whole.Exec(ctx, `ROLLBACK TO pgland_digests; RELEASE pgland_digests`)
+	found.digests.addOutcome(rehearsed.Result, rehearsed.Effects, j.GeneratesValues)
+	return found.digests, errors.Join(err, rollbackError)
+}
+
+func (d digests) addOutcome(result model.Result, effects []model.Effect, generatesValues bool) {
+	for _, counts := range result.Tables {
+		d[feature{description: "the number of inserts into " + counts.Table}] += counts.Inserted
+		d[feature{description: "the number of updates of " + counts.Table}] += counts.Updated
+		d[feature{description: "the number of deletions from " + counts.Table}] += counts.Deleted
+	}
+	for _, effect := range effects {
+		description := "the effects for " + effect.Destination
+		d[feature{description: "the number of " + description}]++
+		d[feature{"the keys of " + description, generatesValues}] += int64(xxhash.Sum64String(effect.IdempotencyKey))
+		d[feature{"the payloads of " + description, generatesValues}] += int64(xxhash.Sum64(effect.Payload))
+		d[feature{description, generatesValues}] += int64(xxhash.Sum64String(effect.IdempotencyKey + "\x00" + string(effect.Payload)))
+	}
+}
+
+// queueDigests adds the digests of rows, a FROM item with the columns of t. The columns
+// that no generated value can reach have one digest together.
+func (f *findings) queueDigests(batch *pgx.Batch, t *table, rows string) {
+	var features []feature
+	var sums []string
+	addFeature := func(added feature, columns []string) {
+		features = append(features, added)
+		sums = append(sums, `coalesce(pg_catalog.sum(pg_catalog.hashtext(ROW(`+joinColumns("", columns)+`)::pg_catalog.text COLLATE "C")), 0)`)
+	}
+	addFeature(feature{description: "the rows of " + t.QualifiedName}, slices.DeleteFunc(t.ListColumnNames(), t.mayBeGenerated))
+	for _, name := range t.ListColumnNames() {
+		if t.mayBeGenerated(name) && !t.isAlwaysGenerated(name) {
+			addFeature(feature{"the column " + t.QualifiedName + "." + name, true}, append(slices.DeleteFunc(slices.Clone(t.Key), t.mayBeGenerated), name))
+		}
+	}
+	batch.Queue(`SELECT ARRAY[` + strings.Join(sums, ", ") + `] FROM ` + rows + ` compared`).QueryRow(func(row pgx.Row) error {
+		var values []int64
+		err := row.Scan(&values)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for index, value := range values {
+			f.digests[features[index]] += value
+		}
+		return err
+	})
+}
+
+// queueWorkspaceDigests adds the digests of what a batch of u has staged.
+func (b *stagingBatch) queueWorkspaceDigests(u *unit) {
+	if b.job.comparesOwnRows(u.table) {
+		b.job.findings.queueDigests(b.Batch, u.table, u.table.expand(`{work}`))
+	}
+	for _, added := range u.fragments {
+		if !added.table.isLocal {
+			b.job.findings.queueDigests(b.Batch, added.table, added.getName(workspace{schema: temporarySchema}))
+		}
+	}
+}
+
+// fullSpeed is the pacer of a branch, which has no customers, and of the last repairs.
+type fullSpeed struct{}
+
+func (fullSpeed) wait(ctx context.Context, _ int, _ time.Duration) error { return ctx.Err() }

@@ -1,0 +1,50 @@
+package shadow_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/overwrite/overwritetest"
+	"github.com/pgland/pgland/model"
+)
+
+// Customers write before the staging, or between the staging and the swap.
+func TestOverwriteGuaranteeUnderShadow(t *testing.T) {
+	f := newFixture(t, overwritetest.SchemaSQL)
+	plan := overwritetest.Plan{Forms: overwritetest.PlainForms, NeedsKey: true, DefaultCaseCount: 16, Land: func(current overwritetest.Case) error {
+		if f.rehearse(current.Source).Evidence.Shadow.Obstacle != nil {
+			return overwritetest.ErrNotApplicable
+		}
+		request := f.submit(current.Source)
+		request.OldestRunningXID = current.OldestRunningXID
+		if current.Seed%2 == 0 {
+			current.CommitCustomerWrites()
+		} else {
+			f.beforeAttempt = current.CommitCustomerWrites
+		}
+		_, err := f.finish(f.newLanding(request))
+		if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+			require.NoError(t, f.store.Update(t.Context(), request.Lease, store.Update{Refusal: refusal}))
+		}
+		_, confirmationError := f.store.Confirm(t.Context(), request.Lease.ProposalID)
+		require.NoError(t, confirmationError)
+		f.waitForCleanup()
+		return err
+	}}
+	overwritetest.NewFixture(t, f.Database).VerifyPlan(plan)
+}
+
+func TestRowThatNobodyWroteCanBeginToMatchAtAnyStage(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE offers (id int PRIMARY KEY, customer_id int); CREATE INDEX ON offers (customer_id);
+		INSERT INTO offers SELECT id, id FROM customers`)
+	f.requireMirror()
+	request := f.submit(`DELETE FROM offers USING customers c WHERE c.id = customer_id AND risk = 0`)
+	request.OldestRunningXID = f.queryText(`pg_current_xact_id()`)
+	f.write(`UPDATE customers SET risk = 0 WHERE id = 1`)
+	f.beforeAttempt = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 2`) }
+	f.beforeSwap = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 3`) }
+	require.EqualValues(t, 203, f.requireLanded(f.newLanding(request)).CountWrites())
+}

@@ -1,0 +1,86 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+)
+
+const routedTablesSQL = `
+	CREATE TABLE orders (id int PRIMARY KEY, total bigint NOT NULL DEFAULT 0);
+	CREATE TABLE payments (id int PRIMARY KEY, reference int, amount int NOT NULL);
+	CREATE TABLE refunds (LIKE payments INCLUDING ALL);
+	INSERT INTO orders SELECT generate_series(0, 2000);
+	INSERT INTO payments SELECT i, (i + 1) / 2, 100 FROM generate_series(1, 2000) i;
+	INSERT INTO refunds SELECT -i, i, 10 FROM generate_series(1, 1000) i;`
+
+func TestWriteBelowWindowOrOuterJoinIsRepaired(t *testing.T) {
+	t.Parallel()
+	const removePaymentsSQL = `UPDATE payments SET amount = 0 WHERE id = 2; DELETE FROM payments WHERE id = 4; UPDATE payments SET id = 9000 WHERE id = 6`
+	for name, test := range map[string]struct{ query, write string }{
+		"row leaves a window": {
+			`SELECT id, row_number() OVER (PARTITION BY reference ORDER BY id) FROM payments WHERE amount > 0`, removePaymentsSQL,
+		},
+		"row leaves DISTINCT ON": {
+			`SELECT DISTINCT ON (reference) id, amount FROM payments WHERE amount > 0 ORDER BY reference, id DESC`, removePaymentsSQL,
+		},
+		"both sides of a join are deleted": {
+			`SELECT p.id, sum(p.amount) OVER (PARTITION BY r.id) FROM payments p JOIN refunds r USING (reference)`,
+			`DELETE FROM payments WHERE reference = 1; DELETE FROM refunds WHERE reference = 1`,
+		},
+		"peer in another operand of UNION ALL": {
+			`SELECT id, sum(amount) OVER (PARTITION BY reference ORDER BY id) FROM (TABLE payments UNION ALL TABLE refunds) entries`,
+			`UPDATE refunds SET amount = 70 WHERE reference = 1`,
+		},
+		"subquery in the argument of a window function": {
+			`SELECT id, sum((SELECT coalesce(max(amount), 0) FROM refunds r WHERE r.reference = p.id)) OVER (PARTITION BY reference) FROM payments p`,
+			`UPDATE refunds SET amount = 70 WHERE reference = 1`,
+		},
+		"subquery in the condition of an outer join": {
+			`SELECT coalesce(p.id, 0), count(*) FROM generate_series(1, 2000) i
+			LEFT JOIN payments p ON p.id = i AND EXISTS (SELECT FROM refunds r WHERE r.reference = p.reference AND r.amount > -i) GROUP BY 1`,
+			`DELETE FROM refunds WHERE reference = 1`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			change := `UPDATE orders o SET total = total + q.value FROM (` + test.query + `) q (id, value) WHERE q.id = o.id`
+			f := startScenario(t, scenario{schema: routedTablesSQL})
+			current := f.stage(f.submit("-- pgland:drift 100%\n" + change))
+			f.write(test.write)
+			f.requireLanded(current)
+
+			serial := &fixture{Database: installtest.NewDatabase(t, routedTablesSQL), t: t}
+			serial.write(test.write + ";" + change)
+			require.Equal(t, serial.queryText(dumpTablesSQL), f.queryText(dumpTablesSQL))
+		})
+	}
+}
+
+// This is expected to fail: no route leads from the customer's row to the affected keys.
+func TestWriteWithoutARouteDoesNotRestartStaging(t *testing.T) {
+	t.Parallel()
+	const writeCount = 4
+	for name, query := range map[string]string{
+		"window over UNION ALL": `SELECT id, sum(amount) OVER (PARTITION BY reference ORDER BY id) FROM (TABLE payments UNION ALL TABLE refunds) entries`,
+		"subquery in the condition of an outer join": `SELECT coalesce(p.id, 0), count(*) FROM generate_series(1, 20) i
+			LEFT JOIN payments p ON p.id = i AND EXISTS (SELECT FROM refunds r WHERE r.reference = p.reference AND r.amount > -i) GROUP BY 1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: routedTablesSQL})
+			current := f.stage(f.submit("-- pgland:drift 100%\n" + `UPDATE orders o SET total = total + q.value FROM (` + query + `) q (id, value) WHERE q.id = o.id`))
+			defer current.Close(t.Context())
+			var err error
+			for range writeCount {
+				require.NoError(t, err)
+				f.write(`UPDATE refunds SET amount = amount + 1 WHERE reference = 1`)
+				_, err = current.Attempt(t.Context())
+				require.Error(t, err)
+				_, err = current.Prepare(t.Context())
+			}
+			require.ErrorContains(t, err, "the rows were staged 4 times in vain, the last time because public.refunds changed")
+			t.Skip("expected failure: each write of one row restarts staging, and the fourth refuses the landing")
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package shadow
+
+import "github.com/pgland/pgland/internal/base/failpoint"
+
+// sizeLimits are the numbers of rows and keys at which a job divides its work. No result depends on them.
+type sizeLimits struct {
+	// A worker's first range has firstBatchRows. Its later ones follow their duration, between the next two limits.
+	firstBatchRows int
+	minBatchRows   int
+	maxBatchRows   int
+	// rowsPerWorker is the number of copied rows that justifies another session.
+	rowsPerWorker int64
+	// maxRoundKeys is the number of keys that one transaction repairs.
+	maxRoundKeys int64
+	// maxChunkKeys is that number in a larger round, whose pages are mostly not cached.
+	maxChunkKeys int
+	// A catch-up ends once a round finds fewer than fewKeys, or about as few as the shortest one. The
+	// fence gets the keys that were written during the last round.
+	fewKeys int64
+	// maxFencedInserts is the number of rows that can be inserted inside the fence.
+	maxFencedInserts int64
+}
+
+// getSizeLimits returns small limits if a test has forced them, so that small tables are treated as large ones.
+func getSizeLimits() sizeLimits {
+	forced := failpoint.GetForcedPlan()
+	if forced == nil || forced.BatchRowCount == 0 {
+		return sizeLimits{
+			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
+			maxRoundKeys: 2000, maxChunkKeys: 500, fewKeys: 10, maxFencedInserts: 500,
+		}
+	}
+	rowCount := forced.BatchRowCount
+	limits := sizeLimits{
+		firstBatchRows: rowCount, minBatchRows: rowCount, maxBatchRows: rowCount, rowsPerWorker: 20_000,
+		maxRoundKeys: int64(rowCount), maxChunkKeys: rowCount, fewKeys: 2, maxFencedInserts: int64(rowCount),
+	}
+	if forced.DrawBoolean("several workers") {
+		limits.rowsPerWorker = 1
+	}
+	return limits
+}

@@ -1,0 +1,241 @@
+package shadow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	// batchDuration is how long a staging transaction should take. While it is
+	// open, old versions of a hot row cannot be pruned.
+	batchDuration = 25 * time.Millisecond
+	// Each step extends it, up to maxBatchDuration, so that its fixed cost stays a small share.
+	stepDuration     = 5 * time.Millisecond
+	maxBatchDuration = 75 * time.Millisecond
+	// maxStartingWorkers limits the CPU time that cold sessions take from customers at once.
+	maxStartingWorkers = 2
+	maxBatchFailures   = 20
+)
+
+// keyRange has the keys above after, which is nil for the first range, up to through.
+type keyRange struct {
+	after   *string
+	through *string
+}
+
+// rangeCursor hands out consecutive parts of the key ranges of one table. They end at the
+// last key that existed when the log had started, so it does not chase inserts.
+type rangeCursor struct {
+	mutex  sync.Mutex
+	ranges []keyRange
+}
+
+func (c *rangeCursor) takeRange(ctx context.Context, connection *pgx.Conn, s *script, rowCount int) (after, through *string, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.ranges) == 0 {
+		return nil, nil, nil
+	}
+	rest := c.ranges[0]
+	batch := &pgx.Batch{}
+	batch.Queue(allowScansSQL, "off")
+	batch.Queue(selectVariant(s.findNextKey, rest.after), rest.after, rest.through, rowCount-1).Query(scanOptional(&through))
+	err = connection.SendBatch(ctx, batch).Close()
+	if err != nil {
+		return nil, nil, err
+	}
+	c.ranges[0].after = through
+	if through == nil || *through == *rest.through {
+		c.ranges = c.ranges[1:]
+	}
+	return rest.after, cmp.Or(through, rest.through), nil
+}
+
+func selectVariant(variants [2]string, after *string) string {
+	if after == nil {
+		return variants[0]
+	}
+	return variants[1]
+}
+
+func scanOptional(value **string) func(pgx.Rows) error {
+	return func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{value}, func() error { return nil })
+		return err
+	}
+}
+
+// pacer spaces the batches of the workers.
+type pacer interface {
+	// wait returns when a worker whose last batch had rowCount rows and took elapsed may start the next.
+	wait(ctx context.Context, rowCount int, elapsed time.Duration) error
+}
+
+// stageRanges stages every key once, in parallel.
+func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
+	for _, s := range j.scripts {
+		if j.progress.isStaged[s.number] {
+			continue
+		}
+		workers := j.workers
+		// In a comparison, only the first worker has the derived tables' rows.
+		if s.table == nil || (j.findings != nil && len(s.inputs) > 0) {
+			workers = workers[:1]
+		}
+		err := j.stageUnit(ctx, s, workers, limiter)
+		if err == nil && j.findings != nil {
+			err = gatherDerivedRows(ctx, s.unit, workers)
+		}
+		if err != nil {
+			return err
+		}
+		batch := j.beginBatch()
+		batch.Queue(allowScansSQL, "on")
+		batch.queueAll(s.completions)
+		batch.queueProgress(progressUnit, s.number)
+		err = batch.commit(ctx, workers[0])
+		if err != nil {
+			return err
+		}
+	}
+	// The plans were made for large batches.
+	for _, worker := range j.workers {
+		_, err := worker.GetConnection().Exec(ctx, `DISCARD PLANS`)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *job) stageUnit(ctx context.Context, s *script, workers []*execution.Session, limiter pacer) error {
+	switch {
+	case s.table == nil && len(j.progress.ranges[s.number]) == 0:
+		return j.stageRange(ctx, workers[0], s, nil, nil)
+	case s.table == nil || (j.findings != nil && len(s.steps) == 0 && !j.comparesOwnRows(s.table)):
+		return nil
+	}
+	cursor := &rangeCursor{}
+	var lastKey *string
+	batch := &pgx.Batch{}
+	batch.Queue(allowScansSQL, "off")
+	batch.Queue(s.findLastKey).Query(scanOptional(&lastKey))
+	err := workers[0].GetConnection().SendBatch(ctx, batch).Close()
+	if err == nil {
+		cursor.ranges, err = j.listUnstagedRanges(ctx, s, lastKey)
+	}
+	if err != nil {
+		return err
+	}
+	group, ctx := panics.NewGroup(ctx)
+	for _, worker := range workers {
+		group.Go(func() error { return j.runWorker(ctx, worker, s, cursor, limiter) })
+	}
+	return group.Wait()
+}
+
+func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter pacer) error {
+	duration := min(batchDuration+time.Duration(len(s.rangeSteps))*stepDuration, maxBatchDuration)
+	for rowCount, stagedCount, elapsed := j.limits.firstBatchRows, 0, time.Duration(0); ; {
+		err := limiter.wait(ctx, stagedCount, elapsed)
+		if err != nil {
+			return err
+		}
+		after, through, err := cursor.takeRange(ctx, worker.GetConnection(), s, rowCount)
+		if err != nil || through == nil {
+			return err
+		}
+		startedAt := time.Now()
+		err = j.stageRange(ctx, worker, s, after, through)
+		if err != nil {
+			return err
+		}
+		j.hasStagedRange.Store(true)
+		failpoint.Inject("shadow_after_batch")
+		stagedCount = rowCount
+		elapsed = time.Since(startedAt)
+		rowCount = min(max((rowCount+int(float64(rowCount)*float64(duration)/float64(elapsed)))/2, j.limits.minBatchRows), j.limits.maxBatchRows)
+	}
+}
+
+// stageRange stages the keys in a range of a table, or all keys of a unit without one.
+func (j *job) stageRange(ctx context.Context, worker *execution.Session, s *script, after, through *string) error {
+	return j.commitPart(ctx, worker, s, func(batch *stagingBatch) {
+		batch.isRange = true
+		batch.queueFill(s, selectVariant(s.fillRange, after), after, through)
+		batch.queueSteps(s, s.rangeSteps)
+		batch.queueStores(s)
+		batch.queueProgress(progressRange, s.number, after, through)
+	}, func(batch *stagingBatch) bool {
+		if s.table != nil {
+			batch.Queue(selectVariant(s.deferRange, after), after, through)
+		} else {
+			batch.Queue(s.deferKeys, []string{"()"})
+		}
+		batch.queueProgress(progressRange, s.number, after, through)
+		return s.table != nil || s.hasOneKey()
+	})
+}
+
+// commitPart runs one transaction for some keys of s, and records its results. If it fails for a reason
+// that outdated staged rows can have caused, queueDeferral logs its keys instead, unless that returns false.
+func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *script, queue func(*stagingBatch), queueDeferral func(*stagingBatch) bool) error {
+	// No repair follows a comparison, or covers the constant unit.
+	canDefer := j.findings == nil && !s.isConstant
+	var err error
+	for range maxBatchFailures {
+		batch := j.beginBatch()
+		batch.isPartial = canDefer
+		queue(batch)
+		err = batch.commit(ctx, worker)
+		if j.mirror.isRunning() || !isConflict(err) {
+			break
+		}
+	}
+	_, isRefusal := errors.AsType[*model.Refusal](err)
+	mayBeSpurious := sqlstate.GetCode(err) == pgerrcode.UniqueViolation || (isRefusal && len(s.inputs)+len(s.checkCopy) > 0)
+	deferral := j.beginBatch()
+	if !mayBeSpurious || !canDefer {
+		return err
+	}
+	if !queueDeferral(deferral) {
+		return &restartError{cause: err.Error()}
+	}
+	j.deferredKeyCount.Add(1)
+	err = deferral.commit(ctx, worker)
+	failpoint.Inject("shadow_after_deferral")
+	return err
+}
+
+func isConflict(err error) bool {
+	return slices.Contains([]string{pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, sqlstate.GetCode(err))
+}
+
+func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
+	if !b.isRange {
+		b.Queue(`COMMIT`)
+	}
+	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
+	// A server that adopts the job repeats no committed range, so its checks and the overwrite rule must have passed.
+	if err == nil && b.isRange {
+		_, err = worker.GetConnection().Exec(ctx, `COMMIT`)
+	}
+	if err != nil {
+		worker.Rollback(ctx)
+		return err
+	}
+	return b.job.tally.record(b.results)
+}

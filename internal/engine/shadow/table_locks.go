@@ -1,0 +1,71 @@
+package shadow
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/engine/fence"
+)
+
+const (
+	mirrorLockMode = "SHARE ROW EXCLUSIVE"
+	swapLockMode   = "ACCESS EXCLUSIVE"
+	// warmingLockMode blocks nobody.
+	warmingLockMode = "ACCESS SHARE"
+
+	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3, $4)`
+	requestLockSQL = `SELECT pgland_shadow.request_lock($1, $2::oid, $3)`
+	// cancelHoldersSQL waits for $3 seconds, in which the swap's lock request is queued. It then cancels
+	// the running statements of the roles $2 that hold one of the tables $1.
+	cancelHoldersSQL = `SELECT pg_cancel_backend(pid) FROM pg_sleep($3), pg_stat_activity a
+		WHERE datname = current_database() AND state = 'active' AND usename IN (SELECT rolname FROM pg_roles WHERE rolname = ANY ($2) AND NOT rolsuper)
+		  AND pid IN (SELECT pid FROM pg_locks WHERE relation = ANY ($1) AND granted)`
+	lockRequestSeconds = 0.003
+)
+
+// getAwaitedRoot returns the table for which the next fence waits, while the lock queue drains the others. It is
+// nil if the fence waits for one table after another. Each failure moves on to the next of those ways,
+// because the one that succeeds depends on the order in which customers lock the tables.
+func (j *job) getAwaitedRoot() *uint32 {
+	tables := j.listSwappedTables()
+	index := j.lockFailureCount % (len(tables) + 1)
+	if len(tables) == 1 || index == 0 {
+		return nil
+	}
+	return &tables[index-1].OID
+}
+
+// prepareTableLocks is called inside the fence's transaction, before queueTableLocks.
+func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode string) error {
+	var requests []fence.LockRequest
+	if lockMode == swapLockMode && len(j.stager.Config.CancelledRoles) > 0 {
+		requests = append(requests, fence.LockRequest{
+			SQL:              cancelHoldersSQL,
+			Arguments:        []any{j.listSwappedOIDs(), j.stager.Config.CancelledRoles, lockRequestSeconds},
+			WarmingArguments: []any{nil, nil, 0},
+		})
+	}
+	awaitedOID := j.getAwaitedRoot()
+	for _, t := range j.listSwappedTables() {
+		if awaitedOID != nil && t.OID != *awaitedOID {
+			requests = append(requests, fence.LockRequest{
+				SQL: requestLockSQL, Arguments: []any{j.id, t.OID, lockMode}, WarmingArguments: []any{j.id, t.OID, warmingLockMode},
+			})
+		}
+	}
+	batch.Queue(`SELECT pgland_shadow.reserve_tables($1, $2, $3, $4)`, j.id, j.secret, lockMode, awaitedOID)
+	return j.lockQueue.Prepare(ctx, j.stager.openControl, requests)
+}
+
+// queueTableLocks must be followed by sending batch at once.
+func (j *job) queueTableLocks(batch *pgx.Batch, lockMode string) {
+	j.lockQueue.SendRequests()
+	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.getAwaitedRoot()).QueryRow(func(row pgx.Row) error {
+		err := row.Scan(nil)
+		if err != nil {
+			j.lockFailureCount++
+		}
+		return err
+	})
+}

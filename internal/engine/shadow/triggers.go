@@ -1,0 +1,238 @@
+package shadow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/relational"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// triggerAction is an UPDATE or a DELETE in a trigger. The trigger's copy only records the
+// values of each execution in calls. The unit of the written table then executes those.
+type triggerAction struct {
+	*routine.Action
+	calls    *table
+	isBefore bool
+	position int
+}
+
+// inspectTriggers returns the triggers that writes fire, which must be the same on all of leaves.
+func (p *planner) inspectTriggers(ctx context.Context, t *table, leaves []*catalog.Table, writes routine.Writes) ([]*routine.Trigger, error) {
+	const remedy = "Add a condition on the partition key."
+	var triggers []*routine.Trigger
+	var expected []string
+	for index, leaf := range leaves {
+		var err error
+		triggers, err = p.routines.InspectTriggers(ctx, p.program.Catalog, leaf, t.facts.Triggers, writes)
+		if err != nil {
+			return nil, err
+		}
+		var definitions []string
+		for _, trigger := range triggers {
+			definitions = append(definitions, trigger.ListDefinitions("copy", temporarySchema, "copy", func(name string) string { return name })...)
+		}
+		if index > 0 && !slices.Equal(definitions, expected) {
+			return nil, obstacle.New(remedy, "the triggers of the partitions of %s differ, or read the partition's name", t.QualifiedName)
+		}
+		// The workspace has the root's layout, which a trigger sees in NEW::text or NEW.*.
+		if len(triggers) > 0 && !slices.Equal(leaf.ListColumnNames(), t.ListColumnNames()) {
+			return nil, obstacle.New(remedy, "partition %s has triggers, and another column order than %s", leaf.QualifiedName, t.QualifiedName)
+		}
+		expected = definitions
+	}
+	return triggers, nil
+}
+
+// addTriggers adds what triggers read and write when the current statement fires them for rows.
+func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routine.Trigger) error {
+	var assignedColumns []string
+	for _, trigger := range triggers {
+		assignedColumns = append(assignedColumns, trigger.AssignedColumns...)
+	}
+	for _, trigger := range triggers {
+		p.Add(trigger.Traits)
+		p.addSequenceUses(rows.getOwner(), trigger.Traits, nil)
+		mayGenerate := trigger.GeneratesValues || len(rows.table.generatedColumns) > 0
+		if mayGenerate {
+			rows.table.generatedColumns = addDistinct(rows.table.generatedColumns, trigger.AssignedColumns...)
+		}
+		earlierReadCount := len(p.functionTableOIDs)
+		err := p.addFunctionLookups(ctx, rows.getOwner(), trigger.TableNames)
+		for index := 0; err == nil && index < len(trigger.Queries); index++ {
+			err = p.addTriggerQuery(ctx, rows, trigger, trigger.Queries[index], assignedColumns)
+		}
+		for index := 0; err == nil && index < len(trigger.Inserts); index++ {
+			err = p.addTriggerInsert(ctx, rows, trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
+		}
+		for index := 0; err == nil && index < len(trigger.Actions); index++ {
+			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: trigger.IsBefore, position: p.getPosition()})
+		}
+		if err != nil {
+			return fmt.Errorf("it fires trigger %s on %s, and %w", trigger.Name, rows.table.QualifiedName, err)
+		}
+		if !trigger.IsBefore {
+			p.lateReadOIDs = append(p.lateReadOIDs, p.functionTableOIDs[earlierReadCount:]...)
+		}
+	}
+	return nil
+}
+
+func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routine.Insert, isDefiner, mayGenerate bool) error {
+	target, err := p.resolveTarget(ctx, &pg.RangeVar{Schemaname: insert.Target.Schema, Relname: insert.Target.Name})
+	if err == nil {
+		err = p.inspectInsert(ctx, target, insert.Columns, true)
+	}
+	if err != nil {
+		return err
+	}
+	if isDefiner && target.defaultTraits.ReadsUser {
+		return obstacle.New(obstacle.UseRanges, "a default of %s reads the current user, which the trigger changes", target.QualifiedName)
+	}
+	if mayGenerate {
+		target.generatedColumns = addDistinct(target.generatedColumns, insert.Columns...)
+	}
+	target.isOrdered = target.isOrdered || rows.table.isOrdered
+	added, err := p.addInsertedRows(ctx, target, rows.getOwner(), map[string]string{})
+	if err != nil {
+		return err
+	}
+	added.hasTriggerRows = true
+	if isDefiner && len(added.triggers) > 0 {
+		return obstacle.New(obstacle.UseRanges, "that fires a trigger on %s as another user", target.QualifiedName)
+	}
+	return nil
+}
+
+// addTriggerQuery adds the lookups of a query in a trigger on rows. It analyses the query as joined to those
+// rows by the columns that have only one value. If that fails, any change of its tables affects all keys.
+func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *routine.Trigger, query routine.Query, assignedColumns []string) error {
+	sql, err := query.Format(func(field routine.Field) string {
+		name := field.Column
+		// A row that the trigger skips is not stored, so only its origin's live row can lead to it.
+		isStored := rows.fragment != nil && !trigger.CanSkipRow && !slices.Contains(assignedColumns, name)
+		if trigger.HasRowValue(query, field) && (isStored || rows.findLiveColumn(name) != "") {
+			return joinColumns("pgland_row", []string{name})
+		}
+		return joinColumns("pgland_unknown", []string{name})
+	})
+	var analyzed *analyzedSQL
+	if err == nil {
+		analyzed, err = p.analyze(ctx, rows.table.expand(
+			`SELECT ROW(q.*)::pg_catalog.text FROM {table} pgland_row, pg_catalog.unnest(NULL::{table}[]) pgland_unknown, LATERAL (%s) q`, sql), false)
+	}
+	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
+	if isUnsupported {
+		return p.addFunctionLookups(ctx, rows.getOwner(), query.TableNames)
+	}
+	if err != nil {
+		return err
+	}
+	reads := analyzed.ListReads()
+	analyzed.SetAnchor(reads[:1])
+	for _, read := range reads[1:] {
+		p.functionTableOIDs = append(p.functionTableOIDs, read.OID)
+		if read.Kind != relational.InputTable || (p.findTable(read.OID) != nil && p.findTable(read.OID).isWritten()) {
+			return obstacle.New(obstacle.UseRanges, "it reads %s, which the proposal changes", read.Name)
+		}
+	}
+	placed := &placement{Division: analyzed.Division, owner: rows.getOwner(), anchor: rows, sources: map[*relational.Read]formatter{reads[0]: rows.formatRows}}
+	return p.addExternalReads(ctx, placed, analyzed.traits, map[*relational.Read]piece{reads[0]: rows})
+}
+
+func (p *planner) addTriggerAction(ctx context.Context, rows piece, action triggerAction) error {
+	index := slices.IndexFunc(p.triggerActions, func(earlier triggerAction) bool { return earlier.Name == action.Name })
+	if index >= 0 {
+		action.Action = p.triggerActions[index].Action
+		action.calls = p.triggerActions[index].calls
+	} else {
+		var values []string
+		for number, field := range action.Fields {
+			values = append(values, fmt.Sprintf("%s AS %s", syntax.QuoteIdentifier(field.Column), routine.GetFieldName(number)))
+		}
+		var err error
+		action.calls, err = p.createIntermediate(ctx, action.Name, rows.table.expand(`AS SELECT %s FROM {table} WITH NO DATA`, strings.Join(values, ", ")))
+		if err != nil {
+			return err
+		}
+	}
+	for number, field := range action.Fields {
+		if rows.table.mayBeGenerated(field.Column) {
+			action.calls.generatedColumns = addDistinct(action.calls.generatedColumns, routine.GetFieldName(number))
+		}
+	}
+	p.triggerActions = addDistinct(p.triggerActions, action)
+	if rows.table.isOrdered && rows.fragment != nil {
+		isObserved, err := p.hasObservedColumns(ctx, action)
+		if err != nil {
+			return err
+		}
+		if isObserved || !action.IsAdditive {
+			return obstacle.New(obstacle.UseRanges, "what it does to %s can depend on the order of ORDER BY or VALUES", action.Target.QualifiedName)
+		}
+	}
+	p.addToFragment(action.calls, rows.getOwner(), map[string]string{})
+	return nil
+}
+
+// addTriggerActions executes the actions that were called at position. The calls of one action run in any
+// order, as the rows of a statement do. Those of several actions do not interleave, so they must commute.
+func (p *planner) addTriggerActions(ctx context.Context, position int) error {
+	actions := slices.DeleteFunc(slices.Clone(p.triggerActions), func(action triggerAction) bool { return action.position != position })
+	for index, action := range actions {
+		if !p.isActionExpected(action) {
+			continue
+		}
+		if p.isOrderDependent(action) {
+			return obstacle.New(obstacle.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
+		}
+		err := p.addInterleavingGuards(ctx, action, actions[:index])
+		if err != nil {
+			return err
+		}
+	}
+	for _, action := range actions {
+		isExpected := p.isActionExpected(action)
+		if isExpected {
+			err := p.addTriggerWrite(ctx, action)
+			if err != nil {
+				return err
+			}
+		}
+		for _, calls := range action.calls.fragments {
+			if !isExpected {
+				p.addGuardStep(calls.owner, func(w workspace) string { return `SELECT ` + originColumn + ` FROM ` + calls.getName(w) },
+					newDeclination("a trigger executes an UPDATE or a DELETE on %s, which changed no row in the rehearsal", action.Target.QualifiedName))
+			}
+			p.addStep(calls.owner, stagedStep{isOmittedFromMirror: true, format: func(w workspace) string { return `DELETE FROM ` + calls.getName(w) }})
+		}
+	}
+	return nil
+}
+
+// isActionExpected is true if the rehearsal changed a row of action.Target.
+func (p *planner) isActionExpected(action triggerAction) bool {
+	writes := p.expected.getWrites(action.Target)
+	return writes.Updated+writes.Deleted > 0
+}
+
+func (p *planner) addTriggerWrite(ctx context.Context, action triggerAction) error {
+	node := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true})
+	err := p.addAtNewPosition(ctx, footprint.InTrigger, func() error {
+		return p.addWrite(ctx, write{node: node, isRepeated: node.GetUpdateStmt() != nil})
+	})
+	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
+	if isUnsupported {
+		return obstacle.New(obstacle.UseRanges, "a trigger's write to %s uses other variables than NEW and OLD", action.Target.QualifiedName)
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package record
+
+// An ORM that saves a whole object writes each column back as it read it. If that read is
+// unasserted, the landing could overwrite a newer value. The landing's overwrite rule does
+// not cover a value that was written between the branch point and the first rehearsal.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/generate/recording/writelog"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// checkOverwrites rejects entry, a write whose tree is root, if it can replace one of u.storedColumns. It updates u.deletedColumns.
+func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *Schema) error {
+	if len(u.storedColumns) == 0 {
+		return nil
+	}
+	names := slices.SortedFunc(maps.Keys(u.storedColumns), func(first, second columnName) int { return strings.Compare(first.String(), second.String()) })
+	for _, name := range names {
+		u.deletedColumns[name] = u.deletedColumns[name] || hasWrite(entry, writelog.DeletePrefix, name)
+	}
+	relations := Analyze(entry.SQL).Relations
+	assignments := syntax.ListAssignments(root)
+	callsVolatileFunction := syntax.Contains(root, func(node any) bool {
+		mayWrite, _ := schema.classifyCall(node)
+		return mayWrite
+	})
+	for _, name := range names {
+		namesTable := !name.isRootTable || slices.Contains(relations, name.table)
+		isReplaced := slices.ContainsFunc(assignments, func(assignment syntax.Assignment) bool {
+			return assignment.Column == name.column && !isRelativeValue(assignment.Value, assignment)
+		})
+		var cause string
+		switch {
+		case namesTable && isReplaced:
+			cause = "it replaces"
+		case hasWrite(entry, writelog.UpdatePrefix, name) && (!namesTable || len(assignments) == 0 || callsVolatileFunction):
+			cause = "its function, trigger or view may replace"
+		case hasWrite(entry, writelog.InsertPrefix, name) && u.deletedColumns[name]:
+			cause = "its insert after a delete may replace"
+		default:
+			continue
+		}
+		return fmt.Errorf("%s %s, which statement %d read without an assertion, so it can overwrite a newer value; write only the columns that change",
+			cause, name, u.storedColumns[name])
+	}
+	return nil
+}
+
+// hasWrite reports whether entry.Writes has operationPrefix for the table of name.
+// For a view or a partition, every table with a column of that name counts.
+func hasWrite(entry *Entry, operationPrefix string, name columnName) bool {
+	if name.isRootTable {
+		return entry.Writes[operationPrefix+name.qualifiedTable] != nil
+	}
+	for key, writes := range entry.Writes {
+		_, hasColumn := writes.Columns[name.column]
+		if hasColumn && strings.HasPrefix(key, operationPrefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRelativeValue reports whether value is the current value of the column of assignment, or the clock, inside only operators and casts.
+func isRelativeValue(value *pg.Node, assignment syntax.Assignment) bool {
+	if operation := value.GetAExpr(); operation != nil {
+		return operation.Kind == pg.A_Expr_Kind_AEXPR_OP && (isRelativeValue(operation.Lexpr, assignment) || isRelativeValue(operation.Rexpr, assignment))
+	}
+	if cast := value.GetTypeCast(); cast != nil {
+		return isRelativeValue(cast.Arg, assignment)
+	}
+	if value.GetFuncCall() != nil || value.GetSqlvalueFunction() != nil {
+		return readsClock(value)
+	}
+	qualifier, name := syntax.SplitName(value.GetColumnRef().GetFields())
+	return name == assignment.Column && (qualifier == "" || qualifier == assignment.Qualifier)
+}

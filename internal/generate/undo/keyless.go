@@ -1,0 +1,108 @@
+package undo
+
+// This file has the checks of a table without a key. They compare multisets of rows.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pgland/pgland/internal/sql/proposal"
+	"github.com/pgland/pgland/model"
+)
+
+// buildKeylessValueQuery finds the rows that the proposal wrote and that the undo has not found.
+func (f *fileWriter) buildKeylessValueQuery(t *table, changes []*change) string {
+	written := filterChanges(listOwnChanges(changes), func(c *change) bool { return c.landed != nil })
+	if len(written) == 0 {
+		return ""
+	}
+	problem := "'was changed or deleted since the landing'"
+	if t.hasAddedColumns() {
+		problem = "'was changed or deleted since the landing, or equals another row in all but the added columns'"
+	}
+	return fmt.Sprintf("%s FROM (\n  SELECT %s AS content FROM %s u\n  EXCEPT ALL SELECT %s FROM %s t) missing", t.formatFailingRow("content", "NULL", problem),
+		t.formatRowText(t.storedColumns, "{new}"), f.writeDataTable(t, t.listDataColumns(prefixLanded, t.storedColumns), written),
+		t.formatRowText(t.storedColumns, "t.{column}"), t.formatImages(proposal.OldImageSchema))
+}
+
+// rowSet is a FROM item with row versions that the landing or the undo has created or replaced.
+type rowSet struct {
+	source string
+	// valueFormat is that of a column for formatColumns.
+	valueFormat string
+	// weight is 1 for created versions, and -1 for replaced ones.
+	weight int
+}
+
+// buildKeylessCancellationQuery finds the rows that the landing and the undo together have not created as often as they have replaced them.
+// Of the columns that triggers updated, the numbers are summed instead of compared, so that a later write to a counter is no difference.
+func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) string {
+	undoSets := []rowSet{
+		{t.formatImages(proposal.OldImageSchema) + " t", "t.{column}", -1},
+		{t.formatImages(proposal.NewImageSchema) + " t", "t.{column}", 1},
+	}
+	writeRows := func(prefix string, isIncluded func(*change) bool) string {
+		return f.writeDataTable(t, t.listDataColumns(prefix, t.storedColumns), filterChanges(changes, isIncluded)) + " u"
+	}
+	landingSets := []rowSet{
+		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1},
+		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1},
+	}
+	updates := filterOperation(changes, model.OperationUpdate)
+	isUpdatedByTriggers := func(column string) bool {
+		return slices.ContainsFunc(updates, func(c *change) bool { return slices.Contains(c.triggerColumns, column) })
+	}
+	summed := filterColumns(t.storedColumns, func(column string) bool { return t.isNumber(column) && isUpdatedByTriggers(column) })
+	// hasClockValue has, for each time column, the condition under which it is not compared.
+	hasClockValue := map[string]string{}
+	for _, column := range filterColumns(t.storedColumns, t.isTime) {
+		formatSearch := func(rows rowSet, clock clockRange) string {
+			return "EXISTS (SELECT FROM " + rows.source + " WHERE " + t.formatColumns([]string{column}, "", t.formatClockTest(column, rows.valueFormat, clock)) + ")"
+		}
+		hasClockValue[column] = formatSearch(undoSets[1], undoClock)
+		if isUpdatedByTriggers(column) {
+			hasClockValue[column] += " OR " + formatSearch(landingSets[1], f.landingClock)
+		}
+	}
+	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed, hasClockValue)
+	if !t.hasAddedColumns() {
+		return query
+	}
+	// An added column has no stored values, so it is compared only in the rows that the landing did not write.
+	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
+	var conditions []string
+	for _, rows := range landingSets {
+		conditions = append(conditions, fmt.Sprintf("NOT EXISTS (SELECT FROM %s WHERE %s = %s)", rows.source, t.formatRowText(compared, rows.valueFormat), t.formatRowText(compared, "t.{column}")))
+	}
+	for index := range undoSets {
+		undoSets[index].source += " WHERE " + strings.Join(conditions, " AND ")
+	}
+	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil, hasClockValue)
+}
+
+// formatMultisetQuery groups the rows of sets by those of columns that are not summed. It returns the groups whose weights or weighted sums are not 0.
+func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string, hasClockValue map[string]string) string {
+	var terms []string
+	for _, rows := range sets {
+		var values []string
+		for _, column := range columns {
+			value := t.formatColumns([]string{column}, "", rows.valueFormat)
+			switch {
+			case slices.Contains(summed, column):
+			case hasClockValue[column] != "":
+				values = append(values, fmt.Sprintf("CASE WHEN NOT (%s) THEN %s END", hasClockValue[column], value))
+			default:
+				values = append(values, value)
+			}
+		}
+		terms = append(terms, fmt.Sprintf("SELECT %s AS whole_row, ROW(%s)::text AS content, %d AS weight, ARRAY[%s]::numeric[] AS numbers FROM %s",
+			t.formatRowText(columns, rows.valueFormat), strings.Join(values, ", "), rows.weight, t.formatColumns(summed, ", ", formatNumber(rows.valueFormat)), rows.source))
+	}
+	conditions := []string{"sum(weight) <> 0"}
+	for index := range summed {
+		conditions = append(conditions, fmt.Sprintf("sum(weight * numbers[%d]) <> 0", index+1))
+	}
+	return fmt.Sprintf("%s FROM (\n  %s) terms\nGROUP BY content HAVING %s", t.formatFailingRow("min(whole_row)", "NULL", "'has a write in only one of the landing and the undo'"),
+		strings.Join(terms, "\n  UNION ALL "), strings.Join(conditions, " OR "))
+}

@@ -1,0 +1,67 @@
+package mcp
+
+import (
+	"context"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/model"
+)
+
+const maxRowPageSize = 64
+
+type rowsInput struct {
+	proposalInput
+	Table  string `json:"table,omitempty"`
+	Key    string `json:"key,omitempty" jsonschema:"A row's key, such as 4, id=4 or a=1,b=x."`
+	Cursor string `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
+}
+
+type rowsOutput struct {
+	*model.RowPage
+	// IsTruncated is true if the only row has excerpts of its long values.
+	IsTruncated bool `json:"truncated,omitempty"`
+}
+
+type undoInput struct {
+	waitingProposalInput
+	IdempotencyKey string `json:"idempotency_key,omitempty" jsonschema:"As for submit_proposal."`
+}
+
+type undoOutput struct {
+	*proposalReport
+	Notes []string `json:"notes,omitempty"`
+}
+
+func (s *Server) addRowTools(protocol *sdk.Server) {
+	addTool(protocol, "list_rows", impactNone, "List every row that a proposal's landing, or else its rehearsal, wrote, before and after.", s.listRows)
+	addTool(protocol, "undo_proposal", impactAdditive,
+		"Submit a new proposal that reverts a landed one, wait for its rehearsal, and return its report. This does not land it. "+
+			"The notes say what it does not revert.", s.submitUndo)
+}
+
+func (s *Server) listRows(ctx context.Context, input rowsInput) (rowsOutput, error) {
+	options := client.RowOptions{RowFilter: client.RowFilter{Table: input.Table, Key: input.Key}, Cursor: input.Cursor, Limit: maxRowPageSize}
+	for {
+		page, err := s.api.ListRows(ctx, input.ID, options)
+		if err != nil || len(page.Rows) == 0 || measureJSON(page) <= maxOutputBytes {
+			return rowsOutput{RowPage: page}, err
+		}
+		if len(page.Rows) == 1 {
+			page.Rows[0].RowChange = rowlog.TruncateChange(page.Rows[0].RowChange)
+			return rowsOutput{RowPage: page, IsTruncated: true}, nil
+		}
+		options.Limit = len(page.Rows) / 2
+	}
+}
+
+func (s *Server) submitUndo(ctx context.Context, input undoInput) (undoOutput, error) {
+	file, err := s.api.GetUndo(ctx, input.ID)
+	if err != nil {
+		return undoOutput{}, err
+	}
+	submitted, err := s.submitProposal(ctx, submitInput{Source: file.Source, IdempotencyKey: input.IdempotencyKey, waitInput: input.waitInput})
+	return undoOutput{proposalReport: submitted, Notes: file.Notes}, err
+}

@@ -1,0 +1,19 @@
+# Ignoring a COMMIT applied a batch twice
+
+Found by independent model testers.
+
+**Symptom.** A function's temporary table with `ON COMMIT DROP` kept its rows across a script's `COMMIT`.
+
+**Cause.** Only the file's own text was searched for state that a commit ends.
+
+**Fix.** The rehearsal searches every function that the footprint can reach, and the strings in them and in the file. If the footprint is opaque, it searches all functions. A deferred trigger that the file can fire is a refusal too.
+
+Rejected: emulating the commit. The catalog does not say which temporary table has an `ON COMMIT` action, nor which value of a setting is local.
+
+Failed attempt: scanning each string as SQL. A second tester showed that a piece which ends inside a quotation has no tokens, and that plain data was
+searched too. Strings are now split into words, and only if some invoked code has `EXECUTE`. A third tester found that this omitted a `DO` block inside a function
+(`TestTransactionStateIsFoundInNestedBodiesButNotInData`).
+
+**Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
+
+**Test.** `TestInnerCommitIsIgnoredOnlyIfItEndsNothing` in `internal/sql/proposal/scripttest`.
