@@ -46,6 +46,9 @@ Before each statement the sequences are set to the session's positions. Keys are
   and the overwrite rule sees only writes after the rehearsal. Replacing an unasserted column therefore needs `--literal`.
 - That a rolled-back write without rows tells the client nothing. Its row count does. One row or none is now asserted in a subtransaction.
   More is rejected, because the landing would lock those rows.
+- That a search for the returned value in later writes covers `SELECT now()`. A client that added 3,600 to the epoch landed with no flag.
+  Any write after a returned time now needs a declaration on the statement that returned it. The search only catches a false `--unasserted`.
+  `--literal` on every later write was rejected: an ORM's script of 100 inserts would need 99 flags.
 
 ## Cost to users
 

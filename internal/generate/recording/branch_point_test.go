@@ -149,7 +149,6 @@ func TestNoTimeIsPinned(t *testing.T) {
 	})
 	for name, script := range map[string]string{
 		"unchanged":    insertOrder + `INSERT INTO samples (id, moment) VALUES (1, :'created_at');`,
-		"from a query": "SELECT now() \\gset\nINSERT INTO samples (id, moment) VALUES (1, :'now');",
 		"in a setting": insertOrder + `SET app.moment = :'created_at'; INSERT INTO samples (id, body) VALUES (1, current_setting('app.moment'));`,
 		"in milliseconds, in JSON and in another time zone": insertOrder +
 			"SELECT to_json(date_trunc('milliseconds', timezone('Asia/Kathmandu', :'created_at'::timestamptz))) AS document \\gset\n" +

@@ -1,6 +1,7 @@
 package recording_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,20 +89,26 @@ func TestOverwriteOfAnUnassertedColumnRequiresLiteral(t *testing.T) {
 	})
 }
 
-func TestReturnedEpochRequiresLiteral(t *testing.T) {
+func TestWriteAfterClockReadingRequiresDeclaration(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	const read = "SELECT extract(epoch FROM now())::bigint AS epoch \\gset\n"
-	f.run("unchanged", func(_ *testing.T, b *testBranch) {
-		b.runPsql(read + `INSERT INTO samples (id, amount) VALUES (1, :epoch);`)
-		b.requireRemedy(2, "it sends back")
-		b.propose(model.DraftOptions{Literal: []int{2}})
-	})
-	f.run("after arithmetic in the client", func(t *testing.T, b *testBranch) {
+	f.run("a constant that the client computed", func(t *testing.T, b *testBranch) {
 		connection := b.connect()
 		epoch := queryInteger(t, connection, `SELECT extract(epoch FROM now())::bigint`)
 		execute(t, connection, `INSERT INTO samples (id, amount) VALUES (1, $1)`, epoch+3600)
-		require.Empty(t, b.getDraft(model.DraftOptions{}).Problems)
-		t.Skip("expected failure: a constant that the client computed from a returned time requires no --literal")
+		b.requireRemedy(1, "--literal 1")
+		require.Contains(t, b.land(model.DraftOptions{Literal: []int{1}}), "LITERAL: statement 1")
+		require.Equal(t, strconv.FormatInt(epoch+3600, 10), f.queryText(t, `SELECT amount FROM samples WHERE id = 1`))
+	})
+	f.run("a false declaration", func(_ *testing.T, b *testBranch) {
+		b.runPsql("SELECT extract(epoch FROM now())::bigint AS epoch \\gset\nINSERT INTO samples (id, amount) VALUES (2, :epoch);")
+		b.requireRemedy(2, "it sends back", model.DraftOptions{Unasserted: []string{"1"}})
+		b.propose(model.DraftOptions{Literal: []int{1}})
+	})
+	f.run("each form of reading, but none after the last write", func(t *testing.T, b *testBranch) {
+		require.NotContains(t, b.runPsql(`SELECT current_date; SELECT 'tomorrow'::date; SELECT age(date '2020-01-01'); COPY (SELECT now()) TO STDOUT;
+			INSERT INTO samples (id) VALUES (3); SELECT now();`), "ERROR")
+		require.Len(t, b.getDraft(model.DraftOptions{}).Problems, 4)
+		b.land(model.DraftOptions{Unasserted: []string{"1", "2", "3", "4"}})
 	})
 }

@@ -95,7 +95,7 @@ func (s *session) recordPortal(bound *portal) error {
 	}
 	// An operator, a cast or a built-in function can use a table that the statement does not name. FETCH continues an asserted query.
 	usesData := found.ReadsData || final.ScanCount > found.ScanCount && bound.FetchedCursor == "" || final.WriteCount > found.WriteCount
-	isRecorded := isWrite || isNewCursor || bound.DeclaredCursor != "" || (usesData || bound.UsesSequence()) && !bound.IsExplain
+	isRecorded := isWrite || isNewCursor || bound.DeclaredCursor != "" || (usesData || bound.UsesSequence() || bound.ReadsClock && bound.InnerQuery != "") && !bound.IsExplain
 	if !isRecorded && bound.ReadsClock && !bound.IsExplain && bound.description != nil {
 		return s.recordClockReading(bound)
 	}

@@ -80,16 +80,36 @@ func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (in
 			firstUnstable = cmp.Or(firstUnstable, unstable)
 			missingFlags = append(missingFlags, "--unasserted "+cmp.Or(name.String(), strconv.Itoa(entry.Number)))
 		}
-		b.unasserted.addColumn(entry, index, !hasStoredValue && unstable != "")
+		if isDeclared || !isLiteral {
+			b.unasserted.addColumn(entry, index, !hasStoredValue && unstable != "")
+		}
 		if (hasStoredValue || unstable == "") && (insert == nil || IsUpsert(insert)) {
 			b.unasserted.storedColumns[name] = entry.Number
 		}
 	}
 	if len(missingFlags) > 0 {
-		return nil, fmt.Errorf("it returned the generated value %.100s, which will differ at landing; add %s if no write depends on that",
-			firstUnstable, strings.Join(slices.Compact(missingFlags), " "))
+		return nil, newUndeclaredValueError(entry, fmt.Sprintf("the generated value %.100s", firstUnstable), strings.Join(slices.Compact(missingFlags), " "))
 	}
 	return indexes, nil
+}
+
+// checkClockReading requires a declaration for entry, which reads only the clock, if a write follows it.
+func (b *builder) checkClockReading(entry *Entry) error {
+	switch {
+	case b.unasserted.numbers[entry.Number]:
+		for index := range entry.Result.Columns {
+			b.unasserted.addColumn(entry, index, true)
+		}
+	case entry.Number < b.lastWriteNumber && !slices.Contains(b.options.Literal, entry.Number):
+		return newUndeclaredValueError(entry, "the current time", fmt.Sprintf("--unasserted %d", entry.Number))
+	}
+	return nil
+}
+
+// newUndeclaredValueError names both declarations that the author can make about a value that entry returned.
+func newUndeclaredValueError(entry *Entry, valueDescription, unassertedFlags string) error {
+	return fmt.Errorf("it returned %s, which will differ at landing; add %s if no write depends on that, "+
+		"or --literal %d if the later writes are correct with the recorded value", valueDescription, unassertedFlags, entry.Number)
 }
 
 // wrapInCountAssertion is wrapInAssertion for a statement that returns no rows.

@@ -163,9 +163,7 @@ func (b *builder) addEntry(entry *Entry) error {
 		return fmt.Errorf("%w; or add --omit %d if no write depends on it", err, entry.Number)
 	}
 	if entry.IsClockReading {
-		for index := range entry.Result.Columns {
-			b.unasserted.addColumn(entry, index, true)
-		}
+		return b.checkClockReading(entry)
 	}
 	if !isNeeded {
 		return nil
@@ -191,8 +189,6 @@ func (b *builder) needsStatement(entry *Entry, root *pg.Node) (bool, error) {
 		return false, errors.New(entry.Problem)
 	case root == nil:
 		return false, errors.New("pgland cannot parse it")
-	case entry.IsClockReading:
-		return false, nil
 	case entry.IsRolledBack:
 		return b.generated.schema.needsRolledBackAssertion(entry, root)
 	case entry.hasSeenRolledBackWrite():

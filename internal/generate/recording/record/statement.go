@@ -43,7 +43,7 @@ type Statement struct {
 	ShownSetting string
 	// DependsOnParseSettings is true if a literal can be a time, an amount of money or an array.
 	DependsOnParseSettings bool
-	// ReadsClock is true if the statement itself calls now() or another function of the clock.
+	// ReadsClock is true if the statement itself calls a function of the clock, or has a literal such as 'today'.
 	ReadsClock bool
 	// LocksRows is true for FOR UPDATE and the like.
 	LocksRows bool
@@ -145,7 +145,7 @@ func (s *Statement) classify(root *pg.Node) {
 	}
 	if s.Class == ClassRead || s.Class == ClassWrite {
 		syntax.Walk(root, s.inspectNode)
-		s.ReadsClock = readsClock(root)
+		s.ReadsClock = s.ReadsClock || readsClock(root)
 	}
 }
 
@@ -183,6 +183,7 @@ func (s *Statement) inspectNode(node any) bool {
 		s.Class = ClassWrite
 	case *pg.A_Const:
 		s.DependsOnParseSettings = s.DependsOnParseSettings || strings.ContainsAny(node.GetSval().GetSval(), "0123456789{")
+		s.ReadsClock = s.ReadsClock || syntax.HasClockWord(node.GetSval().GetSval())
 	case *pg.LockingClause:
 		s.LocksRows = true
 	case *pg.RangeVar:
@@ -192,6 +193,7 @@ func (s *Statement) inspectNode(node any) bool {
 		if !slices.Contains(s.Functions, name) {
 			s.Functions = append(s.Functions, name)
 		}
+		s.ReadsClock = s.ReadsClock || name == "uuidv7" || name == "age" && len(node.Args) == 1
 		// These built-in functions change something without naming a table.
 		if name == "setval" || name == "pg_notify" || name == "lowrite" || strings.HasPrefix(name, "lo_") {
 			s.Class = ClassWrite
