@@ -73,3 +73,6 @@ The cases' verdicts were recorded from the new rule, and are model-labelled. An 
 the command line, and found nine that land although they were labelled refused. The test fixture had not loaded the administrators' declarations, so a declared
 column refused them. With that fixed, 19 labels changed to "lands". The tester also doubts eight cases in which a constant replaces a new row's value
 by exactly the rehearsed amount. The rule allows that.
+That was a denylist, and it missed four kinds of copy: a computed temporary table, an updated one, another permanent table and a setting.
+It was replaced by an allowlist: the other side consists of the file's constants. No verdict of the earlier cases changed, except the one that
+allowed a subquery on another table. The corpus was not run again.

@@ -21,8 +21,8 @@ type Update struct {
 	// IsOldValue reports whether a reference is to Column in the updated row.
 	IsOldValue    func(*pg.ColumnRef) bool
 	IsBuiltinCall func(*pg.FuncCall) bool
-	// MayReadTable reports whether a column reference or a subquery can have a value of the updated table.
-	MayReadTable func(node any) bool
+	// IsConstantColumn reports whether a reference is to a column that has only constants of the file, as in VALUES.
+	IsConstantColumn func(*pg.ColumnRef) bool
 }
 
 // IsExempt reports whether the author has said how to treat the current value: the statement
@@ -59,7 +59,7 @@ func (u Update) usesOldValue(value *pg.Node) bool {
 	return false
 }
 
-// namesOldValue reports whether condition can be true only if the old value is NULL or equals another expression.
+// namesOldValue reports whether condition can be true only if the old value is NULL or equals a constant.
 func (u Update) namesOldValue(condition *pg.Node) bool {
 	switch node := syntax.Unwrap(condition).(type) {
 	case *pg.ColumnRef:
@@ -77,34 +77,41 @@ func (u Update) namesOldValue(condition *pg.Node) bool {
 		}
 		return slices.ContainsFunc(node.Args, u.namesOldValue)
 	case *pg.A_Expr:
-		return slices.Contains(equalityKinds, node.Kind) && isEqualityOperator(node.Name) &&
+		_, operator := syntax.SplitName(node.Name)
+		return slices.Contains(equalityKinds, node.Kind) && operator == "=" &&
 			(u.equatesOldValue(node.Lexpr, node.Rexpr) || node.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY && u.equatesOldValue(node.Rexpr, node.Lexpr))
-	case *pg.SubLink:
-		return node.SubLinkType == pg.SubLinkType_ANY_SUBLINK && isEqualityOperator(node.OperName) && u.equatesOldValue(node.Testexpr, node.Subselect)
 	}
 	return false
 }
 
 var equalityKinds = []pg.A_Expr_Kind{pg.A_Expr_Kind_AEXPR_OP, pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_IN, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT}
 
-// isEqualityOperator takes an empty name for IN.
-func isEqualityOperator(name []*pg.Node) bool {
-	_, operator := syntax.SplitName(name)
-	return operator == "" || operator == "="
-}
-
-// equatesOldValue reports whether operand is the old value, its text or a row that has it, and other cannot be
-// read from the updated table. Otherwise the condition could hold for any current value.
+// equatesOldValue reports whether operand is the old value, its text or a row that has it, and other is a constant.
 func (u Update) equatesOldValue(operand, other *pg.Node) bool {
 	_, typeName := syntax.SplitName(operand.GetTypeCast().GetTypeName().GetNames())
 	if typeName == "text" {
 		operand = operand.GetTypeCast().Arg
 	}
-	mayBeCurrent := syntax.Contains(other, func(node any) bool {
-		call, isCall := node.(*pg.FuncCall)
-		return isCall && !u.IsBuiltinCall(call) || u.MayReadTable(node)
-	})
-	return !mayBeCurrent && (u.isOldValue(operand) || slices.ContainsFunc(operand.GetRowExpr().GetArgs(), u.isOldValue))
+	return u.isConstant(other) && (u.isOldValue(operand) || slices.ContainsFunc(operand.GetRowExpr().GetArgs(), u.isOldValue))
+}
+
+// isConstant reports whether the file's text determines value. Any query or call can return a copy of the current value.
+func (u Update) isConstant(value *pg.Node) bool {
+	switch node := syntax.Unwrap(value).(type) {
+	case *pg.A_Const:
+		return true
+	case *pg.ColumnRef:
+		return u.IsConstantColumn(node)
+	case *pg.TypeCast:
+		return u.isConstant(node.Arg)
+	case *pg.List:
+		return matchesAll(node.Items, u.isConstant)
+	case *pg.RowExpr:
+		return matchesAll(node.Args, u.isConstant)
+	case *pg.A_ArrayExpr:
+		return matchesAll(node.Elements, u.isConstant)
+	}
+	return false
 }
 
 func (u Update) isOldValue(node *pg.Node) bool {

@@ -16,27 +16,13 @@ import (
 func (a *analyzer) isExemptAssignment(assigned *column, assignment *pg.ResTarget, conditions []*pg.Node, env environment) bool {
 	update := overwrite.Update{
 		Column: assigned.attribute.Column, Conditions: conditions, IsBuiltinCall: a.isLibraryCall,
-		IsOldValue:   func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference) == assigned },
-		MayReadTable: func(node any) bool { return a.mayReadTable(node, assigned.access, env) },
+		IsOldValue:       func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference) == assigned },
+		IsConstantColumn: func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference).literals != nil },
 	}
 	if len(assignment.Indirection) == 0 {
 		update.Value = syntax.GetAssignedValue(assignment.Val)
 	}
 	return !env.isNested && update.IsExempt()
-}
-
-// mayReadTable is [overwrite.Update.MayReadTable] for the table of target.
-func (a *analyzer) mayReadTable(node any, target *access, env environment) bool {
-	isSameTable := func(other *access) bool { return other != nil && other.table.RootOID == target.table.RootOID }
-	if reference, isReference := node.(*pg.ColumnRef); isReference {
-		resolved := env.scope.resolve(reference)
-		if resolved.access != nil || resolved.literals != nil {
-			return isSameTable(resolved.access)
-		}
-	} else if !isNodeOf[*pg.SelectStmt](node) {
-		return false
-	}
-	return slices.ContainsFunc(a.accesses, func(other *access) bool { return other != target && other.site == env.site && isSameTable(other) })
 }
 
 // isLibraryCall is isBuiltinCall, except that it also accepts an extension's functions. citext overloads replace, for example.
