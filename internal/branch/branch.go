@@ -121,14 +121,18 @@ func (b *Branch) dial(ctx context.Context, query string) (net.Conn, error) {
 // dropped it or stopped answering, so that no query waits for a dead host.
 func (b *Branch) renewLease(leaseDuration time.Duration) {
 	interval := min(leaseDuration/5, 2*time.Second)
-	renewedAt := time.Now()
+	var silence time.Duration
 	for {
 		if clock.Sleep(b.lifetime, interval) != nil {
 			return
 		}
-		if err := b.sendRenewal(b.lifetime); err == nil {
-			renewedAt = time.Now()
-		} else if time.Since(renewedAt) > min(leaseDuration, hostapi.HeartbeatTimeout) {
+		sentAt := time.Now()
+		err := b.sendRenewal(b.lifetime)
+		// A pause of this process is no silence of the host.
+		silence += interval + min(time.Since(sentAt), queryTimeout)
+		if err == nil {
+			silence = 0
+		} else if silence > min(leaseDuration, hostapi.HeartbeatTimeout) {
 			b.end(fmt.Errorf("branch host %s does not answer: %w", b.Host, err))
 		}
 	}

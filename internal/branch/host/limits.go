@@ -20,6 +20,8 @@ const (
 	diskCheckTimeFactor  = 20
 	// branchNiceness makes rehearsals yield the CPU to WAL replay.
 	branchNiceness = 5
+	// maxLeaseExtension equals the longest wait of the other servers before they take over a rehearsal.
+	maxLeaseExtension = 5 * time.Minute
 )
 
 // lowerPriority applies to the postmaster pid, and so to each session that it starts.
@@ -57,7 +59,7 @@ func (h *host) findDropCause(current branch) (cause, reason string) {
 		return causeCrash, "its PostgreSQL server crashed"
 	case h.replica.IsAbandoned(current.point):
 		return causeAbandoned, fmt.Sprintf("a failover abandoned its branch point %s on timeline %d", current.point.LSN, current.point.Timeline.ID)
-	case time.Since(current.renewedAt) > config.LeaseDuration.Duration():
+	case time.Since(current.renewedAt) > max(config.LeaseDuration.Duration(), current.getLeaseExtension()):
 		return causeLease, fmt.Sprintf("its lease was not renewed within lease_duration (%s)", config.LeaseDuration)
 	case time.Since(current.openedAt) > config.MaxBranchLifetime.Duration():
 		return causeLifetime, fmt.Sprintf("it is older than max_branch_lifetime (%s)", config.MaxBranchLifetime)
@@ -65,6 +67,14 @@ func (h *host) findDropCause(current branch) (cause, reason string) {
 		return causeIdle, fmt.Sprintf("it had no connection for idle_timeout (%s)", config.IdleTimeout)
 	}
 	return "", ""
+}
+
+// getLeaseExtension lets a server that is still connected be silent for as long as it had used the branch.
+func (b *branch) getLeaseExtension() time.Duration {
+	if b.connectionCount == 0 {
+		return 0
+	}
+	return min(b.renewedAt.Sub(b.openedAt), maxLeaseExtension)
 }
 
 // enforceDiskLimits measures apparent sizes. They omit overwritten pages, but

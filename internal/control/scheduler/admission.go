@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,8 +24,10 @@ const (
 )
 
 // admissionQueue decides when a landing attempt may start. Attempts whose
-// footprints overlap run one at a time, oldest landing request first, and all
-// others in parallel. A proposal leaves the queue between attempts, so one that
+// footprints overlap run one at a time, and all others in parallel. Submitters
+// alternate, each with its oldest landing request first.
+//
+// A proposal leaves the queue between attempts, so one that
 // waits for a customer delays nobody. For the same reason, a fast attempt passes
 // those that are waiting for a slow one, and an uncontended attempt waits only for
 // its own class and for running slow ones. Locks in the database keep it apart from the rest.
@@ -33,13 +36,16 @@ type admissionQueue[T overlapper[T]] struct {
 
 	mutex   sync.Mutex
 	running []*admissionTicket[T]
-	// waiting is ordered by requestedAt.
+	// waiting is ordered by compareTickets.
 	waiting []*admissionTicket[T]
+	// admittedAt has the time of each submitter's last admission.
+	admittedAt map[string]time.Time
 	// penaltyWaivedAt is the time of the last waiver by waiveOldestPenalty.
 	penaltyWaivedAt time.Time
 }
 
 type admissionTicket[T any] struct {
+	submitter   string
 	requestedAt time.Time
 	enteredAt   time.Time
 	footprint   T
@@ -50,8 +56,8 @@ type admissionTicket[T any] struct {
 }
 
 // enter returns when the attempt may start. The caller calls leave after it.
-func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, footprint T, class attemptClass) (leave func(), err error) {
-	ticket := &admissionTicket[T]{requestedAt, time.Now(), footprint, class, make(chan struct{}), map[*admissionTicket[T]]bool{}}
+func (q *admissionQueue[T]) enter(ctx context.Context, submitter string, requestedAt time.Time, footprint T, class attemptClass) (leave func(), err error) {
+	ticket := &admissionTicket[T]{submitter, requestedAt, time.Now(), footprint, class, make(chan struct{}), map[*admissionTicket[T]]bool{}}
 	leave = func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
@@ -64,6 +70,9 @@ func (q *admissionQueue[T]) enter(ctx context.Context, requestedAt time.Time, fo
 		q.admit()
 	}
 	q.mutex.Lock()
+	if q.admittedAt == nil {
+		q.admittedAt = map[string]time.Time{}
+	}
 	q.waiting = append(q.waiting, ticket)
 	q.admit()
 	q.mutex.Unlock()
@@ -105,10 +114,21 @@ func (q *admissionQueue[T]) waiveOldestPenalty() {
 	}
 }
 
+// compareTickets counts a request as no older than its submitter's last admission.
+func (q *admissionQueue[T]) compareTickets(first, second *admissionTicket[T]) int {
+	getPosition := func(ticket *admissionTicket[T]) time.Time {
+		if admittedAt := q.admittedAt[ticket.submitter]; admittedAt.After(ticket.requestedAt) {
+			return admittedAt
+		}
+		return ticket.requestedAt
+	}
+	return cmp.Or(getPosition(first).Compare(getPosition(second)), first.requestedAt.Compare(second.requestedAt))
+}
+
 // admit starts each waiting attempt that overlaps no running or older one that it must wait for.
 func (q *admissionQueue[T]) admit() {
 	q.waiveOldestPenalty()
-	slices.SortStableFunc(q.waiting, func(a, b *admissionTicket[T]) int { return a.requestedAt.Compare(b.requestedAt) })
+	slices.SortStableFunc(q.waiting, q.compareTickets)
 	// Each ticket in blocked is in delayed, if it waits for a slow attempt, or else in imminent.
 	var blocked, delayed, imminent []*admissionTicket[T]
 	for _, ticket := range q.waiting {
@@ -136,6 +156,7 @@ func (q *admissionQueue[T]) admit() {
 			continue
 		}
 		q.running = append(q.running, ticket)
+		q.admittedAt[ticket.submitter] = time.Now()
 		close(ticket.admitted)
 	}
 	q.waiting = blocked

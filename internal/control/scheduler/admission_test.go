@@ -27,12 +27,12 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 		startTimes := make([]time.Time, len(footprints))
 		synctest.Test(t, func(t *testing.T) {
 			queue := &admissionQueue[rowSet]{capacity: 2 * bits.Len8(255)}
-			releaseAll, err := queue.enter(t.Context(), time.Time{}, 255, attemptFast)
+			releaseAll, err := queue.enter(t.Context(), "ada", time.Time{}, 255, attemptFast)
 			require.NoError(t, err)
 			var attempts sync.WaitGroup
 			for _, age := range arrivalOrder {
 				attempts.Go(func() {
-					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), rowSet(footprints[age]), attemptFast)
+					leave, err := queue.enter(t.Context(), "ada", time.Unix(int64(age), 0), rowSet(footprints[age]), attemptFast)
 					assert.NoError(t, err)
 					startTimes[age] = time.Now()
 					time.Sleep(time.Second)
@@ -59,11 +59,11 @@ func TestAdmissionOrdersOverlappingAttemptsByAge(t *testing.T) {
 func TestCancelledAttemptLeavesTheQueue(t *testing.T) {
 	t.Parallel()
 	queue := &admissionQueue[rowSet]{capacity: 1}
-	leave, err := queue.enter(t.Context(), time.Time{}, 1, attemptFast)
+	leave, err := queue.enter(t.Context(), "ada", time.Time{}, 1, attemptFast)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = queue.enter(ctx, time.Time{}, 2, attemptFast)
+	_, err = queue.enter(ctx, "ada", time.Time{}, 2, attemptFast)
 	require.ErrorIs(t, err, context.Canceled)
 	leave()
 	assert.Empty(t, queue.running)
@@ -91,7 +91,7 @@ func TestAttemptsPassSlowerOnes(t *testing.T) {
 			var attempts sync.WaitGroup
 			for age, current := range attemptsByAge {
 				attempts.Go(func() {
-					leave, err := queue.enter(t.Context(), time.Unix(int64(age), 0), current.rows, current.class)
+					leave, err := queue.enter(t.Context(), "ada", time.Unix(int64(age), 0), current.rows, current.class)
 					assert.NoError(t, err)
 					assert.InDelta(t, current.expectedStartSeconds, time.Since(origin).Seconds(), 0, "%s: attempt %d", name, age)
 					time.Sleep(durations[current.class])
@@ -114,7 +114,7 @@ func measurePenalizedWaits(t *testing.T, penalizedCount int) []time.Duration {
 		defer cancel()
 		runAttempt := func(requestedAt time.Time) time.Duration {
 			enteredAt := time.Now()
-			leave, err := queue.enter(ctx, requestedAt, 1, attemptSlow)
+			leave, err := queue.enter(ctx, "ada", requestedAt, 1, attemptSlow)
 			wait := time.Since(enteredAt)
 			if err == nil {
 				time.Sleep(time.Second)
@@ -148,4 +148,26 @@ func TestPenalizedAttemptsTakeTurnsInBusyQueue(t *testing.T) {
 	for index, wait := range measurePenalizedWaits(t, len(expectedSeconds)) {
 		assert.InDelta(t, expectedSeconds[index], wait.Seconds(), 1, "attempt %d", index)
 	}
+}
+
+func TestSubmittersAlternate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &admissionQueue[rowSet]{capacity: 4}
+		admitted := make(chan string, 6)
+		var attempts sync.WaitGroup
+		for age, submitter := range []string{"agent", "agent", "agent", "agent", "ada", "ada"} {
+			attempts.Go(func() {
+				leave, err := queue.enter(t.Context(), submitter, time.Unix(int64(age), 0), 1, attemptFast)
+				assert.NoError(t, err)
+				admitted <- submitter
+				time.Sleep(time.Second)
+				leave()
+			})
+			synctest.Wait()
+		}
+		attempts.Wait()
+		for _, expected := range []string{"agent", "ada", "agent", "ada", "agent", "agent"} {
+			assert.Equal(t, expected, <-admitted)
+		}
+	})
 }

@@ -53,6 +53,7 @@ type rehearsalAnnouncer struct {
 
 func (a *rehearsalAnnouncer) start(ctx context.Context, preliminary *footprint.Footprint) {
 	a.runID = rand.Text()
+	startedAt := time.Now()
 	a.announce = sync.OnceValue(func() error {
 		tracked := *preliminary
 		for _, table := range tracked.Tables {
@@ -62,7 +63,11 @@ func (a *rehearsalAnnouncer) start(ctx context.Context, preliminary *footprint.F
 		if err != nil {
 			return err
 		}
-		return a.Store.AnnounceRehearsal(ctx, a.job.Lease, a.runID, store.RunningRehearsal{BranchPoint: a.opened.Point, Footprint: encoded})
+		running := store.RunningRehearsal{BranchPoint: a.opened.Point, Footprint: encoded}
+		_, err = retryDuringOutage(ctx, func() (any, error) {
+			return nil, a.Store.AnnounceRehearsal(ctx, a.job.Lease, a.runID, running, time.Since(startedAt))
+		})
+		return err
 	})
 	a.timer = time.AfterFunc(announcementDelay, func() {
 		err := panics.Call(a.announce)

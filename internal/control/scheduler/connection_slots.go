@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -20,6 +21,13 @@ type connectionSlots struct {
 	stagedCount *atomic.Int32
 	// An optimistic landing has up to three sessions, a staged one has its workers and about five more, and a series has one.
 	optimistic, staged, series *semaphore.Weighted
+	// submitterQueues has a *semaphore.Weighted of size 1 for each submitterQueueKey.
+	submitterQueues *sync.Map
+}
+
+type submitterQueueKey struct {
+	slots     *semaphore.Weighted
+	submitter string
 }
 
 // loadConnectionSlots scales the limits with the primary's max_connections.
@@ -34,21 +42,29 @@ func (s *Scheduler) loadConnectionSlots(ctx context.Context) (connectionSlots, e
 	newSlots := func(connectionsPerSlot, maxSlotCount int64) *semaphore.Weighted {
 		return semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
 	}
-	return connectionSlots{stagedCount: &atomic.Int32{}, optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
+	return connectionSlots{stagedCount: &atomic.Int32{}, submitterQueues: &sync.Map{}, optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
 }
 
 // acquireSlot shows the author of a proposal that has to wait for one of slots why it does.
-func (s *Scheduler) acquireSlot(ctx context.Context, slots *semaphore.Weighted, lease store.Lease) error {
+// Only one proposal of each submitter is in the queue of slots, so submitters alternate.
+func (t *term) acquireSlot(ctx context.Context, slots *semaphore.Weighted, job store.Job) error {
 	if slots.TryAcquire(1) {
 		return nil
 	}
-	err := s.Store.Update(ctx, lease, store.Update{Progress: connectionWaitProgress})
+	err := t.Store.Update(ctx, job.Lease, store.Update{Progress: connectionWaitProgress})
+	if err != nil {
+		return err
+	}
+	stored, _ := t.connections.submitterQueues.LoadOrStore(submitterQueueKey{slots, job.Submitter}, semaphore.NewWeighted(1))
+	submitterQueue, _ := stored.(*semaphore.Weighted)
+	err = submitterQueue.Acquire(ctx, 1)
 	if err != nil {
 		return err
 	}
 	err = slots.Acquire(ctx, 1)
+	submitterQueue.Release(1)
 	if err == nil {
-		_ = s.Store.Update(ctx, lease, store.Update{}) // The job's next update replaces the progress too.
+		_ = t.Store.Update(ctx, job.Lease, store.Update{}) // The job's next update replaces the progress too.
 	}
 	return err
 }
@@ -84,7 +100,7 @@ func (w *workspaces) waitForSlot(ctx context.Context) error {
 	if needed == nil || needed == w.slots {
 		return nil
 	}
-	err := w.job.acquireSlot(ctx, needed, w.job.Lease)
+	err := w.job.acquireSlot(ctx, needed, w.job.Job)
 	if err == nil {
 		w.slots = needed
 	}

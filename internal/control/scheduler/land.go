@@ -242,7 +242,7 @@ func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queue
 	if attemptCount > 1 && current.staged != nil {
 		reserved = reserved.AddWrittenTables()
 	}
-	leave, err = j.admission.enter(ctx, queuedAt, reserved, class)
+	leave, err = j.admission.enter(ctx, j.Submitter, queuedAt, reserved, class)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/control/encryption"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/incremental"
@@ -40,6 +41,9 @@ func (s *Scheduler) runRehearsals(ctx context.Context) {
 }
 
 func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
+	if err := s.recordInterruption(ctx, job); err != nil {
+		return err
+	}
 	for failureCount := 1; ; failureCount++ {
 		startedAt := time.Now()
 		update, err := s.rehearseOnEarliestBranch(ctx, job)
@@ -77,6 +81,18 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 		failpoint.Inject("rehearsal_before_save")
 		return s.saveOutcome(ctx, job.Lease, update)
 	}
+}
+
+// recordInterruption adds an attempt for the rehearsal that job's previous lease did not finish.
+func (s *Scheduler) recordInterruption(ctx context.Context, job store.Job) error {
+	if job.InterruptedRehearsalStart == nil {
+		return nil
+	}
+	startedAt := *job.InterruptedRehearsalStart
+	return s.Store.Update(ctx, job.Lease, store.Update{Progress: "rehearsing again", Attempts: []model.Attempt{{
+		Stage: model.StageRehearsal, StartedAt: startedAt, DurationMilliseconds: model.ToMilliseconds(max(time.Since(startedAt), 0)),
+		Outcome: "interrupted", Detail: "its server stopped, or lost contact with the primary or the branch hosts",
+	}}})
 }
 
 var errDataTooOld = fmt.Errorf("the branch's data is more than %s old", hostapi.MaxDataAge)
@@ -211,7 +227,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 		update.ReadAccess = store.LoadReadAccess(ctx, session.GetConnection(), job.Role, nil)
 	}
 	if len(rehearsed.Effects) > 0 {
-		reuses, err := s.Store.FindEffectReuses(ctx, rehearsed.Effects)
+		reuses, err := retryDuringOutage(ctx, func() (map[string]store.EffectReuse, error) { return s.Store.FindEffectReuses(ctx, rehearsed.Effects) })
 		if err != nil {
 			return store.Update{}, err
 		}
@@ -225,7 +241,7 @@ func (s *Scheduler) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 	}
 	var rowLog [][]byte
 	if job.RehearsalCount == 0 {
-		cipher, err := s.Pool.GetCipher(ctx)
+		cipher, err := retryDuringOutage(ctx, func() (*encryption.Cipher, error) { return s.Pool.GetCipher(ctx) })
 		if err != nil {
 			return store.Update{}, err
 		}

@@ -82,7 +82,7 @@ func (j *seriesJob) run(ctx context.Context) error {
 // openSession waits for a connection slot, and connects.
 func (j *seriesJob) openSession(ctx context.Context) error {
 	j.progress = "" // A wait for the slot replaces the stored text.
-	err := j.acquireSlot(ctx, j.connections.series, j.Lease)
+	err := j.acquireSlot(ctx, j.connections.series, j.Job)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Scheduler) newForecast(rehearsed *rehearsal.Rehearsal) landing.Forecast {
-	return landing.Forecast{Limits: s.Config.getLandingLimits(), Clock: &s.clock, Primary: s.Pool, Shadow: s.describeShadow(&rehearsed.Evidence)}
+	return landing.Forecast{Limits: s.Config.getLandingLimits(), Clock: &s.clock, Primary: retryingQuerier{s.Pool}, Shadow: s.describeShadow(&rehearsed.Evidence)}
 }
 
 // describeShadow returns nil unless shadow tables fit the rehearsed proposal.

@@ -44,12 +44,15 @@ type Job struct {
 	// OldestRunningXID is an xid8 from the submission, for a part that of its series, or empty.
 	// All earlier transactions had ended by then.
 	OldestRunningXID string
+	// InterruptedRehearsalStart is when the announced rehearsal of the previous lease began, or nil if none was interrupted.
+	InterruptedRehearsalStart *time.Time
 }
 
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
 	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', coalesce(series_id, ''), encrypted_range,
 	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
+	  (SELECT previous.rehearsal_started_at FROM pgland.proposals previous WHERE previous.id = proposals.id AND previous.state = 'rehearsing'),
 	  source_hash, crash_count`
 
 // A proposal can crash its server, as by using all memory, and the others that run there share its
@@ -72,21 +75,18 @@ func formatIsolation(states string) string {
 var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + install.FunctionChecksum + `')`
 
 // ClaimRehearsals leases up to limit proposals that need a rehearsal and have no
-// live worker. activeIDs are those on which this server is working. Repeated
-// rehearsals come first, because their landings are waiting.
+// live worker. activeIDs are those on which this server is working. A submitter's
+// repeated rehearsals come first, because their landings are waiting.
 func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs []string, limit int, timeout time.Duration) ([]Job, error) {
+	isClaimable := `state IN ('queued', 'rehearsing') AND ` + canRehearse + ` AND ` + formatIsolation(`('rehearsing')`) + ` AND NOT ` + formatOwnerAlive("$1", "$5", "$6")
+	now := time.Now()
 	return s.claim(ctx, newWrite(), `
 		UPDATE pgland.proposals
-		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1,
+		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1, rehearsal_started_at = NULL,
 		    crash_count = crash_count + (`+countCrashSQL+`)::int,
 		    deadline = CASE state WHEN 'queued' THEN now() + $4 ELSE deadline END
-		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(
-		  SELECT id FROM pgland.proposals p
-		  WHERE state IN ('queued', 'rehearsing') AND id <> ALL (coalesce($2::text[], '{}')) AND `+canRehearse+`
-		    AND `+formatIsolation(`('rehearsing')`)+`
-		    AND NOT EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> $1 AND `+isRecent("$5")+`)
-		  ORDER BY rehearsal_count DESC, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
-		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(time.Now()))
+		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(`+formatFairSelection(isClaimable, "rehearsal_count DESC, sequence_number")+`))`,
+		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(now), s.heartbeats.getUninterruptedDuration(now))
 }
 
 // DiscountCrash reverts the count of a crash for each of leases that another server has
@@ -125,17 +125,15 @@ func (s *Store) ClearOldestRunningXID(ctx context.Context, proposalID string) er
 }
 
 // ClaimLandings leases to the leader up to limit proposals that are to be
-// landed, oldest request first, whoever holds them.
+// landed, each submitter's oldest request first, whoever holds them.
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {
 	batch := newWrite()
 	batch.Queue(`SELECT pgland.advance_successors($1)`, LandingTimeout)
+	isClaimable := `state IN ('sealing', 'landing') AND ` + formatIsolation(`('sealing', 'landing')`)
 	return s.claim(ctx, batch, `
 		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1,
 		    crash_count = crash_count + (strategy <> 'series' AND `+countCrashSQL+`)::int
-		WHERE `+isOwnBuild+` AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(
-		  SELECT id FROM pgland.proposals WHERE state IN ('sealing', 'landing') AND id <> ALL (coalesce($2::text[], '{}'))
-		    AND `+formatIsolation(`('sealing', 'landing')`)+`
-		  ORDER BY land_requested_at, sequence_number LIMIT $3 FOR NO KEY UPDATE SKIP LOCKED))`,
+		WHERE `+isOwnBuild+` AND EXISTS (SELECT FROM pgland.leader WHERE server_id = $1) AND id = ANY (ARRAY(`+formatFairSelection(isClaimable, "land_requested_at, sequence_number")+`))`,
 		serverID, activeIDs, limit)
 }
 
@@ -151,6 +149,7 @@ func (s *Store) claim(ctx context.Context, batch *pgx.Batch, update string, argu
 		return nil, err
 	}
 	var rows []claimedRow
+	batch.Queue(`SELECT set_config('jit', 'off', true)`) // The estimated cost grows with the backlog.
 	batch.Queue(update+returnJobs, arguments...).Query(collectInto(&rows, pgx.RowToStructByPos[claimedRow]))
 	if err := s.sendWrite(ctx, s.pool, batch); err != nil {
 		return nil, err

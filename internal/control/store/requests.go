@@ -47,6 +47,8 @@ type Submission struct {
 	Land bool
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
 	MaxOpenProposals int
+	// MaxOpenPerSubmitter limits those of Submitter. 0 is no limit.
+	MaxOpenPerSubmitter int
 }
 
 // Submit stores a proposal durably. If the submitter has used the idempotency
@@ -62,7 +64,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	}
 	sourceHash := computeSourceHash(submission.Source)
 	var id string
-	var isSame, isLandRequested, isReverted bool
+	var isSame, isLandRequested, isReverted, isSubmitterAtLimit bool
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
@@ -70,24 +72,30 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13,
 		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, '')
 		WHERE ($9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9)
+		  AND ($18 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND submitter = $2) < $18)
 		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
 		  AND NOT EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $17 AND state = 'landed')
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
 		newProposalID(), submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
-		submission.RevertsID)
+		submission.RevertsID, submission.MaxOpenPerSubmitter)
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5), false),
-		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed')
+		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed'),
+		  count(*) = 0 AND $7 > 0 AND (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND submitter = $1) >= $7
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID, submission.RevertsID,
-	).QueryRow(func(row pgx.Row) error { return row.Scan(&id, &isSame, &isLandRequested, &isReverted) })
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID, submission.RevertsID, submission.MaxOpenPerSubmitter,
+	).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&id, &isSame, &isLandRequested, &isReverted, &isSubmitterAtLimit)
+	})
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
 		return model.Proposal{}, fmt.Errorf("store the proposal: %w", err)
 	case id == "" && isReverted:
 		return model.Proposal{}, ErrAlreadyReverted
+	case id == "" && isSubmitterAtLimit:
+		return model.Proposal{}, ErrSubmitterLimit
 	case id == "":
 		return model.Proposal{}, ErrTooManyOpen
 	case !isSame:

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,9 +16,10 @@ type RunningRehearsal struct {
 	Footprint   json.RawMessage
 }
 
-// AnnounceRehearsal stores running under runID, until the lease ends.
-func (s *Store) AnnounceRehearsal(ctx context.Context, lease Lease, runID string, running RunningRehearsal) error {
+// AnnounceRehearsal stores running under runID, until the lease ends. age is the time since it got its branch.
+func (s *Store) AnnounceRehearsal(ctx context.Context, lease Lease, runID string, running RunningRehearsal, age time.Duration) error {
 	batch := newWrite()
+	batch.Queue(`UPDATE pgland.proposals SET rehearsal_started_at = now() - $3::interval WHERE id = $1 AND lease_token = $2`, lease.ProposalID, lease.Token, age)
 	batch.Queue(`DELETE FROM pgland.running_rehearsals WHERE proposal_id = $1 AND lease_token <= $2`, lease.ProposalID, lease.Token)
 	batch.Queue(`INSERT INTO pgland.running_rehearsals VALUES ($1, $2, $3, $4, $5)`, runID, lease.ProposalID, lease.Token, running.BranchPoint, running.Footprint)
 	return s.sendWrite(ctx, s.pool, batch)

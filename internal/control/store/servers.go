@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// serverTimeout is the silence after which a server's rehearsals are taken
 	// over. It is longer, because a takeover discards work.
 	serverTimeout = 2 * time.Second
+	// maxTakeoverDelay limits the wait for the silent server of a long rehearsal. Branch hosts wait as long.
+	maxTakeoverDelay = 5 * time.Minute
 	// maxHeartbeatGap is the longest time between a server's heartbeats that is no interruption.
 	maxHeartbeatGap = time.Second
 	// serverRetention is how long a silent server stays in the status.
@@ -54,6 +57,27 @@ func (h *heartbeatHistory) getTakeoverTimeout(now time.Time) time.Duration {
 		return 2 * serverTimeout
 	}
 	return serverTimeout
+}
+
+// getUninterruptedDuration returns for how long the primary has accepted this server's heartbeats.
+func (h *heartbeatHistory) getUninterruptedDuration(now time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Sub(h.lastAt) > maxHeartbeatGap {
+		return 0
+	}
+	return now.Sub(h.resumedAt)
+}
+
+// formatOwnerAlive is the SQL condition that a server other than serverID keeps the rehearsal of the proposal p.
+// It may be silent for timeout. Unless it has restarted, it may also be silent for as long as that rehearsal
+// had run, and then only uninterruptedDuration counts. Each argument is an SQL parameter.
+func formatOwnerAlive(serverID, timeout, uninterruptedDuration string) string {
+	return fmt.Sprintf(`EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> %s AND (%s
+		OR p.state = 'rehearsing' AND least(greatest(now() - s.heartbeat_at, s.heartbeat_at - now()), %s::interval)
+		     < ALL (ARRAY[s.heartbeat_at - p.rehearsal_started_at, '%s'])
+		   AND NOT EXISTS (SELECT FROM pgland.servers successor WHERE successor.name = s.name AND successor.heartbeat_at > s.heartbeat_at)))`,
+		serverID, isRecent(timeout), uninterruptedDuration, maxTakeoverDelay)
 }
 
 // Heartbeat is what a server reports about itself.

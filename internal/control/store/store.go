@@ -30,6 +30,8 @@ var (
 	ErrIdempotencyConflict = errors.New("the idempotency key belongs to another submission")
 	// ErrTooManyOpen means that a submission would exceed MaxOpenProposals.
 	ErrTooManyOpen = errors.New("too many proposals are open")
+	// ErrSubmitterLimit means that a submission would exceed MaxOpenPerSubmitter.
+	ErrSubmitterLimit = errors.New("the principal has too many open proposals")
 	// ErrUnconfirmed means that the proposal has a verdict that is not yet known
 	// to be durable on a majority. A retry is safe.
 	ErrUnconfirmed = errors.New("the proposal's outcome is not yet confirmed by a majority of the database nodes")

@@ -41,9 +41,10 @@ import (
 
 // The defaults of [Config].
 const (
-	DefaultMaxFileBytes     = proposal.MaxFileBytes
-	DefaultMaxOpenProposals = 5000
-	DefaultDatabaseTimeout  = duration.Duration(5 * time.Second)
+	DefaultMaxFileBytes                 = proposal.MaxFileBytes
+	DefaultMaxOpenProposals             = 5000
+	DefaultMaxOpenProposalsPerPrincipal = 1000
+	DefaultDatabaseTimeout              = duration.Duration(5 * time.Second)
 )
 
 const (
@@ -61,6 +62,8 @@ type Config struct {
 	// MaxOpenProposals is the number of proposals without a verdict, across all
 	// servers, at which submissions are rejected.
 	MaxOpenProposals int `toml:"max_open_proposals"`
+	// MaxOpenProposalsPerPrincipal is the same for the proposals of one principal.
+	MaxOpenProposalsPerPrincipal int `toml:"max_open_proposals_per_principal"`
 	// DatabaseTimeout is how long a request waits for a primary that is
 	// reachable but slow, or for its standbys, before it is answered with 503.
 	DatabaseTimeout duration.Duration `toml:"database_timeout"`
@@ -68,7 +71,10 @@ type Config struct {
 
 // DefaultConfig returns the default limits.
 func DefaultConfig() Config {
-	return Config{MaxFileBytes: DefaultMaxFileBytes, MaxOpenProposals: DefaultMaxOpenProposals, DatabaseTimeout: DefaultDatabaseTimeout}
+	return Config{
+		MaxFileBytes: DefaultMaxFileBytes, DatabaseTimeout: DefaultDatabaseTimeout,
+		MaxOpenProposals: DefaultMaxOpenProposals, MaxOpenProposalsPerPrincipal: DefaultMaxOpenProposalsPerPrincipal,
+	}
 }
 
 // Validate reports the first invalid setting.
@@ -78,6 +84,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("max_file_bytes is %d, expected 1 to %d", c.MaxFileBytes, proposal.MaxFileBytes)
 	case c.MaxOpenProposals < 1:
 		return fmt.Errorf("max_open_proposals is %d, expected at least 1", c.MaxOpenProposals)
+	case c.MaxOpenProposalsPerPrincipal < 1:
+		return fmt.Errorf("max_open_proposals_per_principal is %d, expected at least 1", c.MaxOpenProposalsPerPrincipal)
 	case c.DatabaseTimeout <= 0 || c.DatabaseTimeout.Duration() > maxWait:
 		return fmt.Errorf("database_timeout is %s, expected more than 0s and at most %s", c.DatabaseTimeout, maxWait)
 	}

@@ -119,6 +119,15 @@ func TestOneIdempotencyKeyMakesOneProposalOnAnyServer(t *testing.T) {
 	assert.NotEqual(t, ids[0], other.ID, "keys are separate for each principal")
 }
 
+func TestOpenProposalsOfOnePrincipalAreLimited(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(config *api.Config) { config.MaxOpenProposalsPerPrincipal = 1 })
+	_, err := f.client.Submit(t.Context(), client.Submission{Source: validSource})
+	require.NoError(t, err)
+	_, err = f.client.Submit(t.Context(), client.Submission{Source: validSource})
+	assert.Contains(t, requireProblem(t, err, model.ErrorLimitExceeded).Detail, "max_open_proposals_per_principal is 1")
+}
+
 func TestOpenProposalsAreLimited(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(config *api.Config) { config.MaxOpenProposals = 1 })

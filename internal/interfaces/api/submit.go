@@ -91,7 +91,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
-		RevertsID: file.RevertsID,
+		RevertsID: file.RevertsID, MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal,
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:
@@ -100,6 +100,9 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	case errors.Is(err, store.ErrTooManyOpen):
 		return nil, newProblem(model.ErrorLimitExceeded, "%v: max_open_proposals is %d", err, limits.MaxOpenProposals).
 			setHint("Land or cancel some of them (`pgland list --state rehearsed`), or submit again later.")
+	case errors.Is(err, store.ErrSubmitterLimit):
+		return nil, newProblem(model.ErrorLimitExceeded, "%v: max_open_proposals_per_principal is %d", err, limits.MaxOpenProposalsPerPrincipal).
+			setHint("Land or cancel some of your proposals, or submit again later.")
 	case errors.Is(err, store.ErrAlreadyReverted):
 		return nil, current.describeSecondUndo(ctx, file.RevertsID)
 	case errors.Is(err, store.ErrInvalidPredecessor):

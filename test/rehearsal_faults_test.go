@@ -1,0 +1,66 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/base/clock"
+)
+
+// startLongRehearsal returns once the first server has rehearsed a proposal for 12 of its 18 seconds. The second server runs too.
+func (h *harness) startLongRehearsal() (id string) {
+	h.t.Helper()
+	submitted, err := h.api.Submit(h.ctx, client.Submission{Source: "DO 'BEGIN PERFORM pg_sleep_until(now() + interval ''18s''); END';\n" + creditSource})
+	require.NoError(h.t, err)
+	h.waitForSQL(`SELECT lease_owner IS NOT NULL FROM pgland.proposals`)
+	h.startServer(h.Servers[1])
+	h.waitForSQL(`SELECT rehearsal_started_at < now() - interval '12s' FROM pgland.proposals`)
+	return submitted.ID
+}
+
+// requireRehearsalOutcomes waits for the end of the rehearsal.
+func (h *harness) requireRehearsalOutcomes(id string, expected ...string) {
+	h.t.Helper()
+	h.waitForSQL(`SELECT confirmed FROM pgland.rehearsals`)
+	proposal, err := h.api.GetProposal(h.ctx, id)
+	require.NoError(h.t, err)
+	var outcomes []string
+	for _, attempt := range proposal.Attempts {
+		outcomes = append(outcomes, attempt.Outcome)
+	}
+	require.Equal(h.t, expected, outcomes, "%+v", proposal.Attempts)
+	require.EqualValues(h.t, len(expected), h.queryInteger(`SELECT lease_token FROM pgland.proposals`))
+}
+
+func TestRehearsalSurvivesAPauseOfItsServer(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.startLongRehearsal()
+	require.NoError(t, h.Servers[0].Pause())
+	h.waitForSQL(`SELECT bool_or(heartbeat_at < now() - interval '5s') FROM pgland.servers`)
+	require.NoError(t, h.Servers[0].Resume())
+	h.requireRehearsalOutcomes(id, "passed")
+}
+
+func TestRehearsalSurvivesARestartOfThePrimary(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.startLongRehearsal()
+	require.NoError(t, h.Nodes[0].Stop(h.ctx))
+	// The outage must outlast the rehearsal's SQL and the pool's own wait for a primary.
+	require.NoError(t, clock.Sleep(h.ctx, 10*time.Second))
+	require.NoError(t, h.Nodes[0].Restart(h.ctx))
+	h.requireRehearsalOutcomes(id, "passed")
+}
+
+func TestRehearsalOfARestartedServerIsListedAsInterrupted(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.startLongRehearsal()
+	h.restartServer()
+	h.requireRehearsalOutcomes(id, "interrupted", "passed")
+	t.Skip("expected failure: a restart of its server discards a rehearsal's work")
+}
