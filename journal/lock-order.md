@@ -14,10 +14,10 @@ the update queue, a staged insert in another unit than its updated row, and the 
 | --- | --- |
 | Each generating statement follows all earlier locks | Sound, but a bulk credit would hold its busiest account during the whole insert. It is the fallback. |
 | The same for each key, by the statement's anchor | It misses inserts from a temporary table, and is wrong if the row references another key than its source's. |
-| The same by the foreign key's value in the view's entry | Chosen. It needs no new form of SQL. |
+| The same by the foreign key's value in the view's entry | Chosen first, because it needs no new form of SQL. It was wrong, and [ranges](#ranges) replaced it. |
 | Insert early, and update the identifiers under the lock | Not built. Triggers, effects and the stored rows have already used them. |
 | Insert early, and fail the attempt after a write of the row | Not built. It has the same window as holding the lock, and loses the preparation at each failure. |
-| Draw from a range ahead of the sequence, and advance the sequence in the fence | Not built. It would cover the queue and `LOCK` at no cost in landings, but needs a new catalog write and a predicted gap, and does not cover clocks. It is the next thing to try. |
+| Draw from a range ahead of the sequence, and advance the sequence in the fence | Chosen second. |
 
 Under `shadow`, a lookup along the foreign key repairs the inserted rows. A `VALUES` insert after an update gets a unit that is repaired,
 or a final audit row would restart every large purge. Its first version inserted the row again in each round, which the drift limit caught.
@@ -37,6 +37,28 @@ The cost in place is that cold rows stay locked during the insert, about 300 ms 
 Of five proposals of the bank corpus, at 300 transactions a second, three landed before and after. `refund_fees_by_function` and
 `charge_overdrawn_accounts` lost their queue, and are refused after 11 to 12 s. Before, both were still trying at the run's limit of 25 s, so this run
 does not show whether they would have landed. `run_missed_standing_orders` took 12.2 s instead of 2.9 s. The rest of the corpus was not run.
+
+## Ranges
+
+The rule for each key had to guess to which row an identifier belongs. It missed a column without a foreign key beside one with, and under
+`shadow` a customer who only locked the row. No guess can be right: `(account_id = 1, peer_id = id)` and `(amount = 1, account_id = id)` differ only in names.
+
+| Option | Result |
+| --- | --- |
+| Every integer column is a reference | Not built. A constant amount that equals a busy account's key sends every row to the fence. |
+| Learn the column from customers' transactions | Not built. It knows nothing of an empty table, and locks are not in the change feed. |
+| Every landed value exceeds every value drawn before the last lock | Chosen. One comparison of two observed numbers decides, and the references and their lookups are deleted. |
+
+| Way to draw ahead of a sequence | Result |
+| --- | --- |
+| Replace `nextval` in `pg_proc` | An identity column does not call it. |
+| Move the sequence forward and back | It races with customers. |
+| `ALTER SEQUENCE ... RESTART` | It blocks customers' `nextval` until the commit. |
+| An uncommitted `relfilenode` of a scratch sequence | Chosen in place. The SQL is unchanged, so it covers the update queue too. |
+| Another default in the workspace | Chosen under `shadow`, whose sessions share one range. |
+
+The claim is one `nextval` with the distance as its increment, and a maximum that makes it fail once the sequence has entered the range. No rollback undoes it, so it
+is the swap's last statement. The costs are a gap in the sequence, and a stricter rule for clocks, which have no range.
 
 ## Savepoints
 

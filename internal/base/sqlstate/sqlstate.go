@@ -23,6 +23,7 @@ const (
 	Paused           = "PL005"
 	StaleRead        = "PL010"
 	StaleCopy        = "PL020"
+	RangeConflict    = "PL021"
 )
 
 var transientPrefixes = []string{

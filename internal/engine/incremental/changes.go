@@ -50,14 +50,14 @@ func (v *View) selectKeys(keys []relational.Row) relational.Keys {
 	selected := relational.Keys{Rows: keys}
 	if v.tree.CanUseEntries() {
 		for _, key := range keys {
-			selected.Entries = append(selected.Entries, v.ListEntries(key)...)
+			selected.Entries = append(selected.Entries, v.listEntries(key)...)
 		}
 	}
 	return selected
 }
 
-// ListEntries returns one entry for each row of the statement's source that has key.
-func (v *View) ListEntries(key relational.Row) (entries []relational.Row) {
+// listEntries returns one entry for each row of the statement's source that has key.
+func (v *View) listEntries(key relational.Row) (entries []relational.Row) {
 	for _, encoded := range v.result.groups[key.Encode()].digests {
 		digest := strings.TrimSuffix(strings.TrimPrefix(encoded, "="), "\x00")
 		entries = append(entries, append(slices.Clip(key), &digest))

@@ -51,6 +51,9 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 	}
 	a, err := newAssessor(ctx, p, replay)
 	if err == nil {
+		err = a.findRangedSequences(ctx)
+	}
+	if err == nil {
 		err = a.analyzeSteps(ctx, listCandidates(rehearsed, f.Limits))
 	}
 	if err != nil {

@@ -46,8 +46,6 @@ type progress struct {
 	// the encoded keys of those parts. Both are only for statements with a view.
 	entries    map[int][]relational.Row
 	issuedKeys map[stepKey]bool
-	// referencedKeys has the rows that those parts reference through step.references.
-	referencedKeys map[referencedKey]bool
 	// ownWrites has the writes that the view of each fenced step has not seen yet.
 	ownWrites map[stepInput]relational.TableChanges
 	// earlyWrites has the keys written before the fence in the anchors of divided queries.
@@ -67,15 +65,11 @@ type (
 		table *catalog.Table
 		key   string
 	}
-	referencedKey struct {
-		stepIndex int
-		row       tableKey
-	}
 )
 
 func newProgress() progress {
 	return progress{
-		entries: map[int][]relational.Row{}, issuedKeys: map[stepKey]bool{}, referencedKeys: map[referencedKey]bool{},
+		entries: map[int][]relational.Row{}, issuedKeys: map[stepKey]bool{},
 		ownWrites: map[stepInput]relational.TableChanges{}, earlyWrites: map[tableKey]bool{},
 	}
 }
@@ -83,7 +77,7 @@ func newProgress() progress {
 // clone shares slices with p. They are only appended to, and one copy is in use at a time.
 func (p progress) clone() progress {
 	return progress{
-		entries: maps.Clone(p.entries), issuedKeys: maps.Clone(p.issuedKeys), referencedKeys: maps.Clone(p.referencedKeys),
+		entries: maps.Clone(p.entries), issuedKeys: maps.Clone(p.issuedKeys),
 		ownWrites: maps.Clone(p.ownWrites), earlyWrites: maps.Clone(p.earlyWrites),
 	}
 }
@@ -159,7 +153,7 @@ func (e *executor) listDueKeys(index int, phase plan.Phase) []relational.Row {
 	view := e.tracker.views[index]
 	isAligned := slices.ContainsFunc(current.alignedSuccessors, func(later int) bool { return !e.steps[later].IsQuery })
 	return slices.DeleteFunc(view.ListKeys(), func(key relational.Row) bool {
-		level := min(e.heat.getLevel(current.anchor, key), e.getReferencedLevel(index, view, key))
+		level := e.heat.getLevel(current.anchor, key)
 		if !isAligned {
 			level = min(level, getChangeLevel(view, key))
 		}
@@ -180,7 +174,6 @@ func (e *executor) listViewParts(index int, phase plan.Phase, view *incremental.
 			return nil, e.newKeyConflict(index, []relational.Row{key}, "a row began to match after a later statement had written it")
 		}
 		e.issuedKeys[stepKey{index, key.Encode()}] = true
-		e.recordReferences(index, view, key)
 	}
 	if isFirst && current.tree.GetPreparation() != "" {
 		parts = append(parts, execution.Part{Step: current.id, SQL: current.tree.GetPreparation(), IsSmall: true})
@@ -196,8 +189,6 @@ func (e *executor) listViewParts(index int, phase plan.Phase, view *incremental.
 // hasRunKey reports whether the statement at index can have run for key of table before phase.
 func (e *executor) hasRunKey(index int, table *catalog.Table, key relational.Row, phase plan.Phase) bool {
 	switch {
-	case e.referencedKeys[referencedKey{index, tableKey{table, key.Encode()}}]:
-		return true
 	case e.steps[index].IsQuery || e.steps[index].anchor != table:
 		return false
 	case e.schedule.Steps[index].UsesView:

@@ -40,3 +40,6 @@ func (f Forecast) WithColdQueues(isEnabled bool) Forecast {
 	f.queuesColdTables = isEnabled
 	return f
 }
+
+// NewQueuedLanding returns the Landing of l's proposal with an update queue.
+func (l *Landing) NewQueuedLanding() *Landing { return l.newQueuedLanding() }

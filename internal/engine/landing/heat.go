@@ -238,7 +238,6 @@ func (h *heatMap) fillLoads(steps []*step, loads []plan.StepLoad) {
 			}
 		}
 	}
-	addReferencedHeat(steps, loads)
 }
 
 // assignLevels replaces a measurement by getLevel, which receives each encoded key.

@@ -4,141 +4,95 @@ package landing
 // they generate under it follow the order of their commits. Every schedule keeps that order:
 //
 //  1. No statement starts before an explicit lock that precedes it in the file. LOCK is taken in the fence.
-//  2. A statement that generates such values follows each earlier statement that locks rows.
-//  3. If both are divided, 2 holds for each key: a value follows the lock of the row that
-//     its own row references, or else of the row from which its row is computed.
+//  2. The values of footprint.Footprint.RangedSequences exceed all that customers have drawn before the landing's last lock.
+//  3. A statement that generates any other ordered value follows each earlier statement that locks rows.
 
 import (
+	"context"
 	"slices"
+	"time"
 
-	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/engine/incremental"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/plan"
-	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
-	"github.com/pgland/pgland/internal/sql/relational"
 )
 
-var (
-	integerTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}
-	stringTypeOIDs  = []uint32{pgtype.TextOID, pgtype.VarcharOID}
-	// equalTextTypeOIDs has, by a type's name, the types in which an equal value has the same text.
-	equalTextTypeOIDs = map[string][]uint32{
-		"pg_catalog.int2": integerTypeOIDs, "pg_catalog.int4": integerTypeOIDs, "pg_catalog.int8": integerTypeOIDs,
-		"pg_catalog.text": stringTypeOIDs, `pg_catalog."varchar"`: stringTypeOIDs, "pg_catalog.uuid": {pgtype.UUIDOID},
-	}
+const (
+	// minRangeDuration covers the tries of one transaction.
+	minRangeDuration = 2 * time.Second
+	// maxRangeGrowthCount limits how often the distance of a range is quadrupled.
+	maxRangeGrowthCount = 5
 )
 
-// lockedReference is a foreign key from the rows that a step inserts to the key of table, which an earlier step locks.
-type lockedReference struct {
-	table *catalog.Table
-	// columns is in the order of table.Key.
-	columns *relational.InsertedColumns
-}
-
-// mustFollowLocksOf reports whether rule 1 or 2 orders the step after earlier.
+// mustFollowLocksOf reports whether rule 1 or 3 orders the step after earlier.
 func (s *step) mustFollowLocksOf(earlier *step) bool {
-	return !s.IsQuery && (earlier.uses.TakesOwnLock || s.uses.GeneratesOrderedValues() && (earlier.LocksRows || earlier.uses.TakesExplicitLock))
+	return !s.IsQuery && (earlier.uses.TakesOwnLock || s.generatesUnrangedValues && earlier.takesLock())
 }
 
-// alignWithLocksOf reports whether rule 3 applies to the step and earlier, and adds the references that this needs.
-func (s *step) alignWithLocksOf(earlier *step, tables *catalog.Catalog) bool {
-	if earlier.uses.TakesOwnLock || earlier.anchor == nil || s.tree == nil {
-		return false
-	}
-	references, areKnown := s.listReferencesTo(earlier.anchor, tables)
-	referencesOtherRow := slices.ContainsFunc(references, func(reference lockedReference) bool { return !reference.columns.IsTreeKey })
-	if areKnown && s.anchor == earlier.anchor && !referencesOtherRow {
-		return true
-	}
-	if len(references) == 0 || !earlier.LocksAnchor {
-		return false
-	}
-	s.references = append(s.references, references...)
-	s.HasAnchor = false // Only the view has the referenced keys.
-	return true
+func (s *step) takesLock() bool { return s.LocksRows || s.uses.TakesExplicitLock }
+
+// mustFollowOwnLocks reports whether rule 3 forbids dividing the step, because a trigger can insert rows after all its locks.
+func (s *step) mustFollowOwnLocks() bool {
+	return s.generatesUnrangedValues && s.LocksRows &&
+		slices.ContainsFunc(s.uses.Tables, func(use footprint.TableUse) bool { return use.Kind == footprint.UseInsert && !use.IsOwn })
 }
 
-// listReferencesTo returns the foreign keys to table that the step's own INSERT sets. It
-// returns none, and false, if the step's view would not have the values of one.
-func (s *step) listReferencesTo(table *catalog.Table, tables *catalog.Catalog) (references []lockedReference, areKnown bool) {
-	isInserted := func(name string) bool { return slices.Contains(s.tree.ListInsertedNames(), name) }
-	for _, use := range s.uses.Tables {
-		if use.Kind != footprint.UseInsert || !use.IsOwn {
+// mayGenerateBeforeLock reports whether the plan can advance a sequence without a lock that the file would hold.
+func (p *planner) mayGenerateBeforeLock() bool {
+	for index, current := range p.steps {
+		placement := p.plan.Steps[index]
+		if len(current.uses.Sequences) == 0 {
 			continue
 		}
-		for _, key := range tables.GetTable(use.RootOID).ForeignKeys {
-			if key.ReferencedOID != table.OID || !slices.ContainsFunc(key.Columns, isInserted) {
-				continue
-			}
-			columns := s.findReferencingColumns(key, table)
-			if columns == nil {
-				return nil, false
-			}
-			references = append(references, lockedReference{table, columns})
+		if p.program.Queue != nil || current.takesLock() && placement.IsDivided() {
+			return true
 		}
-	}
-	return references, true
-}
-
-// findReferencingColumns returns lockedReference.columns for key, which references table, or nil.
-func (s *step) findReferencingColumns(key catalog.ForeignKey, table *catalog.Table) *relational.InsertedColumns {
-	var names []string
-	for _, keyName := range table.Key {
-		index := slices.Index(key.ReferencedColumns, keyName)
-		if index < 0 {
-			return nil
-		}
-		names = append(names, key.Columns[index])
-	}
-	columns := s.tree.FindInsertedColumns(names)
-	for index, keyName := range table.Key {
-		column := table.Columns[table.FindColumn(keyName)]
-		if columns == nil || !column.IsDeterministic || !slices.Contains(equalTextTypeOIDs[columns.TypeNames[index]], column.TypeOID) {
-			return nil
-		}
-	}
-	return columns
-}
-
-// getReferencedLevel returns the most recent level of the rows that the step at index references for key of view.
-// A NULL reference belongs to no row, and so follows all locks.
-func (e *executor) getReferencedLevel(index int, view *incremental.View, key relational.Row) plan.Level {
-	level := plan.LevelCold
-	for _, reference := range e.steps[index].references {
-		for _, entry := range view.ListEntries(key) {
-			referenced := reference.columns.GetValues(entry)
-			if slices.Contains(referenced, nil) {
-				return 0
-			}
-			level = min(level, e.heat.getLevel(reference.table, referenced))
-		}
-	}
-	return level
-}
-
-// recordReferences adds to e.referencedKeys the rows that the step at index references for key of view.
-func (e *executor) recordReferences(index int, view *incremental.View, key relational.Row) {
-	for _, reference := range e.steps[index].references {
-		for _, entry := range view.ListEntries(key) {
-			e.referencedKeys[referencedKey{index, tableKey{reference.table, reference.columns.GetValues(entry).Encode()}}] = true
-		}
-	}
-}
-
-// addReferencedHeat makes the keys of each step with references at least as recent as those that it follows.
-func addReferencedHeat(steps []*step, loads []plan.StepLoad) {
-	for index, current := range steps {
-		if len(current.references) == 0 {
-			continue
-		}
-		for _, earlier := range current.AlignedPredecessors {
-			for level, rowCount := range loads[earlier].Anchor.RowCounts {
-				loads[index].Anchor.RowCounts[level] = max(loads[index].Anchor.RowCounts[level], rowCount)
+		for earlierIndex, earlier := range p.steps[:index] {
+			if earlier.takesLock() && !p.plan.FinishesBefore(earlierIndex, index) {
+				return true
 			}
 		}
 	}
+	return false
+}
+
+// findRangedSequences sets the RangedSequences of the rehearsal's footprint.
+func (a *assessor) findRangedSequences(ctx context.Context) error {
+	names := a.evidence.Footprint.ListRangeCandidates()
+	if len(names) == 0 || a.program.Queue != nil || a.program.SetvalMode != footprint.SetvalForbidden {
+		return nil
+	}
+	var canRedirect bool
+	err := a.Session.GetConnection().QueryRow(ctx, `SELECT pgland.find_redirectable_sequences($1) IS NOT NULL`, names).Scan(&canRedirect)
+	if canRedirect {
+		a.evidence.Footprint.RangedSequences = names
+	}
+	return err
+}
+
+// redirectSequences applies rule 2. The verdict claims the ranges.
+func (a *attempt) redirectSequences(ctx context.Context) error {
+	names := a.request.Evidence.Footprint.RangedSequences
+	if len(names) == 0 || !a.mayGenerateBeforeLock() {
+		return nil
+	}
+	// A conflict can also appear as a unique violation.
+	growthCount := min(a.rangeConflictCount+a.unfencedErrorCount, maxRangeGrowthCount)
+	duration := (minRangeDuration + 2*a.plan.TransactionDuration) << (2 * growthCount)
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3)`, a.transaction.Secret, names, duration)
+	return a.transaction.Send(ctx, batch)
+}
+
+// reviewRangeConflict turns the failure of a claim into a *ContentionError.
+func (p *planner) reviewRangeConflict(err error) error {
+	if sqlstate.GetCode(err) != sqlstate.RangeConflict {
+		return err
+	}
+	p.rangeConflictCount++
+	return &ContentionError{Kind: ContentionLock, Detail: err.Error()}
 }
 
 // adviseOnLockOrder returns a remedy for risk if the rules of this file contribute to it, or "".
@@ -148,7 +102,7 @@ func (p *planner) adviseOnLockOrder(risk plan.Risk) string {
 	case risk.Kind == plan.RiskFence && current.NeedsFence:
 		return " Every statement after LOCK runs in the fence. If the order of identifiers does not matter, move LOCK to the end of the change."
 	case risk.Kind == plan.RiskWaiter && slices.ContainsFunc(p.steps[risk.StepIndex+1:], func(later *step) bool { return later.mustFollowLocksOf(current) }):
-		return " No later statement runs before an explicit lock, or generates identifiers before an update, so move that statement to the end if you can."
+		return " No later statement runs before an explicit lock, or reads the clock before an update, so move that statement to the end if you can."
 	}
 	return ""
 }

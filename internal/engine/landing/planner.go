@@ -16,6 +16,9 @@ import (
 // planner has the inputs of package plan for one proposal, and its latest result. A
 // rehearsal and a landing each have one.
 type planner struct {
+	// rangeConflictCount counts the attempts whose range of identifiers a sequence has reached.
+	rangeConflictCount int
+
 	evidence *rehearsal.Evidence
 	program  *execution.Program
 	steps    []*step

@@ -41,7 +41,7 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 	if err != nil {
 		return err
 	}
-	queue, obstacle, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs)
+	queue, obstacle, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs, a.evidence.Footprint.RangedSequences)
 	a.evidence.QueueObstacle = obstacle
 	if queue != nil && a.evidence.Footprint.CanObserveSavepoints() {
 		a.evidence.QueueObstacle = "its updates cannot be queued, because it reads xmin or xmax, or has code that cannot be analysed"

@@ -33,8 +33,8 @@ type step struct {
 	alignedSuccessors []int
 	// addedInputs lists the tables of tree into which earlier steps insert, if CanRestrictEarly is true.
 	addedInputs []*relational.Input
-	// references delay each key of the view until the rows that it references are locked.
-	references []lockedReference
+	// generatesUnrangedValues is true if the step reads the clock, or advances a sequence that has no range.
+	generatesUnrangedValues bool
 	// isReplay is true if the step replays the update queue of anchor.
 	isReplay bool
 }
@@ -75,11 +75,12 @@ func listSteps(program *execution.Program, evidence *rehearsal.Evidence) []*step
 	uses := evidence.Footprint.IndexUses()
 	for index, current := range steps {
 		current.LocksRows = current.uses.IsOpaque || slices.ContainsFunc(current.uses.Tables, isLockingUse)
+		current.generatesUnrangedValues = current.uses.GeneratesUnrangedValues(evidence.Footprint.RangedSequences)
 		if index < len(evidence.Rewrites) && (current.IsQuery || !uses.GeneratesValuesUnderOwnLock(index)) {
 			current.setRewrite(evidence.Rewrites[index], program.Catalog, uses, temporaryFills{program: program, steps: steps[:index]})
 		}
 		current.setReplay(program)
-		addDependencies(steps, index, program.Catalog, uses)
+		addDependencies(steps, index, uses)
 		if current.CanRestrictEarly {
 			requirePreparedInputs(steps, index, program.Catalog, uses)
 		}
@@ -156,7 +157,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		return
 	}
 	s.CanRestrictEarly = rewrite.HasView && tree.IsWrite() && len(tree.ListUntrackedOIDs()) == 0
-	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && !fills.insertsSortedRows(tree)
+	s.CanDivide = tree.IsWrite() && tree.IsDivisible() && uses.IsDivisible(s.origin) && !fills.insertsSortedRows(tree) && !s.mustFollowOwnLocks()
 	if s.CanDivide {
 		s.anchor = s.findAnchor(tables)
 	}
@@ -234,7 +235,7 @@ func (s *step) findImageAnchor(tables *catalog.Catalog) *catalog.Table {
 }
 
 // addDependencies compares steps[index] with each earlier step.
-func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *footprint.UseIndex) {
+func addDependencies(steps []*step, index int, uses *footprint.UseIndex) {
 	current := steps[index]
 	current.Predecessors = nil
 	for earlierIndex, earlier := range steps[:index] {
@@ -249,11 +250,7 @@ func addDependencies(steps []*step, index int, tables *catalog.Catalog, uses *fo
 		if !sharesState && !sharesTable && !followsLocks {
 			continue
 		}
-		canAlign := !sharesState && (current.IsQuery || len(earlier.references) == 0) && (!sharesTable || current.isAlignedWith(earlier, dependency))
-		if canAlign && followsLocks {
-			canAlign = current.alignWithLocksOf(earlier, tables)
-		}
-		if canAlign {
+		if !sharesState && !followsLocks && current.isAlignedWith(earlier, dependency) {
 			current.AlignedPredecessors = append(current.AlignedPredecessors, earlierIndex)
 			earlier.alignedSuccessors = append(earlier.alignedSuccessors, index)
 		} else {

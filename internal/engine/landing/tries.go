@@ -30,11 +30,15 @@ const (
 
 // runTries prepares the transaction, and repeats the rest from a savepoint while
 // customers interrupt it.
-func (a *attempt) runTries(ctx context.Context) error {
+func (a *attempt) runTries(ctx context.Context) (err error) {
+	defer func() { err = a.reviewRangeConflict(err) }()
 	a.guard.SetActivity("preparing the change")
 	defer a.early.close()
 	startedAt := time.Now()
-	err := a.watchEarlyReads(ctx)
+	err = a.redirectSequences(ctx)
+	if err == nil {
+		err = a.watchEarlyReads(ctx)
+	}
 	if err == nil {
 		err = a.executor.runPreparation(ctx, func(inputs map[int]incremental.Changes) error { return a.observer.catchUp(ctx, inputs) })
 	}

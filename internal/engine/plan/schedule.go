@@ -62,7 +62,7 @@ func propagateNeedsFence(steps []Step) []Step {
 	return steps
 }
 
-// prefersView reports whether the view of the step at index saves time or lets it follow busy keys, and has
+// prefersView reports whether the view of the step at index saves time, and has
 // failed no more than the step would as written.
 func (s *scheduler) prefersView(index int) bool {
 	step := s.steps[index]
@@ -73,9 +73,6 @@ func (s *scheduler) prefersView(index int) bool {
 	conflictHazard := load.ConflictRate * (step.Duration + validationOverhead).Seconds()
 	if load.RepairFailureCount > 0 {
 		return getFailureHazard(load.RepairFailureCount) <= conflictHazard
-	}
-	if !step.IsQuery && !step.HasAnchor && len(step.AlignedPredecessors) > 0 && load.Anchor.countRows(0, LevelCold-1) > 0 {
-		return true
 	}
 	// A slow step need not fail once to show a conflict that its rehearsal suggests.
 	return conflictHazard > maxToleratedHazard || (conflictHazard > 0 && step.Duration > s.load.getStepBudget()) ||

@@ -45,6 +45,18 @@ func (s *Schedule) ListSteps(phase Phase) (indexes []int) {
 	return indexes
 }
 
+// FinishesBefore reports whether the last part of the step at index precedes the first part of that at laterIndex.
+func (s *Schedule) FinishesBefore(index, laterIndex int) bool {
+	phase := s.Steps[laterIndex].First
+	if s.Steps[index].Last != phase {
+		return s.Steps[index].Last < phase
+	}
+	if phase == PhaseCold || phase == PhaseWarm {
+		return slices.Index(s.Order, index) < slices.Index(s.Order, laterIndex)
+	}
+	return index < laterIndex
+}
+
 // listOperations returns the sequence that s executes. Two schedules with equal sequences
 // differ only in the timing of locks, and in which keys each part of a step has.
 func (s *Schedule) listOperations(steps []Step) (sequence []operation) {

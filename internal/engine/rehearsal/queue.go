@@ -42,6 +42,7 @@ func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *upd
 	transaction.SetRecording(false)
 	executed := analysis.Complete(rehearsed.Evidence.AccessedTables, outcome.Writes)
 	executed.UntrackedReads = rehearsed.Evidence.Footprint.UntrackedReads // Only an execution finds those of opaque code.
+	executed.RangedSequences = rehearsed.Evidence.Footprint.RangedSequences
 	executed.IsTraced = rehearsed.Evidence.Footprint.IsTraced
 	return &Rehearsal{Program: program, Result: outcome.Result, Evidence: Evidence{
 		Queue: queue, SetvalMode: program.SetvalMode, SchemaVersion: rehearsed.Evidence.SchemaVersion, Dependencies: &dependencies, Footprint: executed,

@@ -136,6 +136,7 @@ func (j *job) beginDDLBatch() *stagingBatch {
 func (b *stagingBatch) queueEntry() {
 	b.queueAddedSettingCheck()
 	b.Queue(enterSQL, b.job.secret)
+	b.queueRangeSettings()
 	b.Queue(allowScansSQL, "off")
 	b.job.queueSettings(b.Batch)
 }

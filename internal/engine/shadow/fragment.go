@@ -65,7 +65,7 @@ func isLossless(source, destination catalog.Column) bool {
 func (p *planner) addInsertedRows(ctx context.Context, t *table, owner *unit, liveColumns map[string]string) (*fragment, error) {
 	isNested := slices.ContainsFunc(t.fragments, func(earlier *fragment) bool { return earlier.owner == owner && earlier.lastPosition == p.getPosition() })
 	added := p.addToFragment(t, owner, liveColumns)
-	p.addSequenceUses(owner, routine.Traits{}, t.sequenceOIDs)
+	p.addGenerations(generation{owner: owner, target: t}, routine.Traits{ReadsClock: t.defaultTraits.ReadsClock}, t.sequenceOIDs)
 	if t.isLocal || isNested {
 		return added, nil
 	}

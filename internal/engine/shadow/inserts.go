@@ -156,7 +156,7 @@ func (p *planner) addPlacedInsert(ctx context.Context, placed placedWrite, trait
 	if placed.mayGenerate {
 		target.generatedColumns = addDistinct(target.generatedColumns, listedColumns...)
 	}
-	p.addSequenceUses(placed.owner, traits, nil)
+	p.addGenerations(generation{owner: placed.owner, target: target}, traits, nil)
 	rows, err := p.addInsertedRows(ctx, target, placed.owner, liveColumns)
 	if err != nil {
 		return err

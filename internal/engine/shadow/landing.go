@@ -25,6 +25,9 @@ const (
 	maxComparisonTimeouts = 3
 )
 
+// jobFailureCodes are the SQLSTATEs of an attempt that end its job.
+var jobFailureCodes = []string{sqlstate.InvalidShadowJob, sqlstate.RangeConflict, pgerrcode.UniqueViolation, pgerrcode.NotNullViolation, pgerrcode.DiskFull}
+
 // Landing makes the attempts for one proposal. It is not safe for concurrent use.
 type Landing struct {
 	// HasAlternative makes the landing give up within seconds if readers keep it from
@@ -218,7 +221,7 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	if l.job == nil {
 		return err
 	}
-	err = l.job.classifyError(ctx, err)
+	err = l.job.classifyError(ctx, cmp.Or(l.job.findRangeConflict(ctx), err))
 	if restart, isRestart := errors.AsType[*restartError](err); isRestart {
 		if l.job.hasOverloaded.Load() {
 			restart = errOverload
@@ -249,7 +252,7 @@ func getFailedResult(err error) *model.Result {
 // buildFenceRequest returns the request for the landing's transaction.
 func (j *job) buildFenceRequest() landing.Request {
 	request := j.request
-	request.Staged = &swap{job: j}
+	request.Staged = claimingSwap{&swap{job: j}}
 	return request
 }
 
@@ -278,7 +281,7 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 	// After any other error the job is as good as before, unless its next step fails.
 	_, isRestart := errors.AsType[*restartError](err)
 	_, isRefusal := errors.AsType[*model.Refusal](err)
-	if code := sqlstate.GetCode(err); isRestart || isRefusal || slices.Contains([]string{sqlstate.InvalidShadowJob, pgerrcode.UniqueViolation, pgerrcode.NotNullViolation, pgerrcode.DiskFull}, code) {
+	if code := sqlstate.GetCode(err); isRestart || isRefusal || slices.Contains(jobFailureCodes, code) {
 		err = l.handleError(ctx, err)
 	}
 	return outcome, err

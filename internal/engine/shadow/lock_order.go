@@ -1,15 +1,17 @@
 package shadow
 
 // Plain SQL holds the lock of each row that it has written, so the identifiers and clock readings that it generates
-// later follow those of every customer who wrote that row. Staging takes no row lock. It generates such
-// values again after each write of the row, the last time under the swap's lock.
+// later follow those of every customer who held that lock. Staging takes no row lock, and keeps that order thus:
+//
+//  1. A default that only calls nextval draws from a range ahead of the sequence, which the swap claims.
+//  2. Any other such value is generated again after each customer's write to a table that stores it.
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
@@ -73,82 +75,76 @@ func (p *planner) precedesRepairedValues(constant, repaired sequenceUse) bool {
 	return constant.owner.isConstant && repaired.owner.dependsOn(constant.owner) && constant.position < repaired.position
 }
 
-// findLastGeneration returns the last position at which u can generate ordered values, or 0.
-func (p *planner) findLastGeneration(u *unit) (position int) {
-	for _, use := range p.sequenceUses {
-		if use.owner == u {
-			position = max(position, use.position)
-		}
-	}
-	if !p.mayReadClock() {
-		return position
-	}
-	for _, added := range u.fragments {
-		if len(added.table.generatedColumns) > 0 {
-			position = max(position, added.lastPosition)
-		}
-	}
-	if u.isMirrored() && len(u.table.generatedColumns) > 0 {
-		position = max(position, u.table.ownWrites[len(u.table.ownWrites)-1].position)
-	}
-	return position
+// generation says that a step of owner, at position, can generate ordered values for the rows of target.
+type generation struct {
+	// sequenceOID is 0 for a clock or an unknown sequence.
+	sequenceOID uint32
+	owner       *unit
+	position    int
+	// target is nil, or a local table, if any written table can receive the values.
+	target *table
+	// isInUpdatedRow is true if each value is stored in the row for whose update it is generated.
+	isInUpdatedRow bool
 }
 
-// isLockedBefore reports whether plain SQL can hold a row lock on the modified table locked when u generates a value at position.
-func (p *planner) isLockedBefore(locked *table, u *unit, position int) bool {
+// addGenerations takes the traits of code that template describes, and the sequences of the defaults that it uses.
+func (p *planner) addGenerations(template generation, traits routine.Traits, sequenceOIDs []uint32) {
+	p.addSequenceUses(template.owner, traits, sequenceOIDs)
+	if traits.ReadsClock || traits.UsesSequences {
+		sequenceOIDs = append(slices.Clip(sequenceOIDs), 0)
+	}
+	template.position = p.getPosition()
+	for _, template.sequenceOID = range sequenceOIDs {
+		p.generations = append(p.generations, template)
+	}
+}
+
+// addTriggerGenerations follows the steps for what trigger writes when it fires for rows.
+func (p *planner) addTriggerGenerations(rows piece, trigger *routine.Trigger) {
+	owner := rows.getOwner()
+	p.addSequenceUses(owner, trigger.Traits, nil)
+	if trigger.IsBefore {
+		p.addGenerations(generation{owner: owner, target: rows.table, isInUpdatedRow: rows.fragment == nil}, trigger.Traits, nil)
+	}
+	for _, insert := range trigger.Inserts {
+		p.addGenerations(generation{owner: owner, target: p.findTable(insert.Target.OID)}, trigger.Traits, nil)
+	}
+	for _, action := range trigger.Actions {
+		p.addGenerations(generation{owner: owner, target: p.findTable(action.Target.OID)}, trigger.Traits, nil)
+	}
+}
+
+// followsRowLock reports whether plain SQL can hold the lock of another row than that which receives a value of generated.
+func (p *planner) followsRowLock(generated generation) bool {
 	// A statement computes its own rows before its first AFTER trigger.
-	hasTriggerRows := slices.ContainsFunc(u.fragments, func(added *fragment) bool { return added.hasTriggerRows })
-	return locked.ownWrites[0].position <= position || slices.ContainsFunc(p.triggerActions, func(action triggerAction) bool {
-		return action.Target == locked.Table && action.position <= position && (action.isBefore || hasTriggerRows)
+	hasTriggerRows := slices.ContainsFunc(generated.owner.fragments, func(added *fragment) bool { return added.hasTriggerRows })
+	return slices.ContainsFunc(p.triggerActions, func(action triggerAction) bool {
+		return action.position <= generated.position && (action.isBefore || hasTriggerRows && !generated.isInUpdatedRow)
+	}) || slices.ContainsFunc(p.tables, func(locked *table) bool {
+		if generated.isInUpdatedRow && locked == generated.target {
+			return locked.isModified() && locked.ownWrites[0].position < generated.position
+		}
+		return locked.isModified() && locked.ownWrites[0].position <= generated.position
 	})
 }
 
-// addRegenerationLookups follows the last statement.
-func (p *planner) addRegenerationLookups(ctx context.Context) error {
-	for _, u := range p.units {
-		position := p.findLastGeneration(u)
-		for _, locked := range p.tables {
-			if !locked.isModified() || !p.isLockedBefore(locked, u, position) {
-				continue
-			}
-			u.generatesUnderRowLock = true
-			err := p.addRegenerationLookup(ctx, u, locked)
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// addRegenerationLookup makes a write of a row of locked repair the keys of u whose inserted rows reference it.
-// Without a foreign key that is the row's own key in the unit of locked, and every key in another unit.
-func (p *planner) addRegenerationLookup(ctx context.Context, u *unit, locked *table) error {
-	rows := externalRows{table: locked, isLive: true}
-	isLinked := u == locked.unit
-	for _, added := range u.fragments {
-		// A trigger's rows belong to the row that fires it.
-		if added.table.isLocal || u == locked.unit && !added.hasDirectRows {
+// orderGeneratedValues follows the last statement, and chooses a rule for each generation.
+func (p *planner) orderGeneratedValues() {
+	// Such a use could be of a ranged sequence, and would get lower values than an earlier one.
+	hasUnknownSequence := slices.ContainsFunc(p.sequenceUses, func(use sequenceUse) bool { return use.oid == 0 })
+	for _, generated := range p.generations {
+		if !p.followsRowLock(generated) {
 			continue
 		}
-		children := piece{table: added.table, fragment: added}
-		for _, key := range added.table.facts.ForeignKeys {
-			if key.ChildOID != added.table.OID || key.ParentOID != locked.OID || p.referencesOrigin(children, key, locked) {
-				continue
+		if generated.sequenceOID != 0 && !hasUnknownSequence {
+			p.rangedSequenceOIDs = addDistinct(p.rangedSequenceOIDs, generated.sequenceOID)
+			continue
+		}
+		generated.owner.generatesUnderRowLock = true
+		for _, t := range p.tables {
+			if t == generated.target || t.isWritten() && (generated.target == nil || generated.target.isLocal) {
+				generated.owner.addLookups(externalRows{table: t, isLive: true, columns: t.ListColumnNames()}, lookup{isTotal: true, formatKeys: formatAnyKey})
 			}
-			references, err := p.export(ctx, children, key.ChildColumns, key.ChildColumns)
-			if err != nil {
-				return err
-			}
-			isLinked = true
-			u.addLookups(rows, lookup{followsEveryWrite: true, loggedColumns: key.ParentColumns, formatKeys: func(w workspace, changes string) string {
-				return fmt.Sprintf(`SELECT t.* FROM (SELECT DISTINCT %s FROM %s logged) parent, LATERAL (SELECT child.%s FROM %s child WHERE %s OFFSET 0) t`,
-					joinColumns("", key.ParentColumns), changes, originColumn, references.getRowsName(w), key.Condition)
-			}})
 		}
 	}
-	if !isLinked {
-		u.addLookups(rows, lookup{followsEveryWrite: true, isTotal: true, formatKeys: formatAnyKey})
-	}
-	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestIdentifiersFollowThoseOfACustomerWhoWroteTheirRow(t *testing.T) {
+func TestIdentifiersFollowThoseOfACustomerWhoLockedTheirRow(t *testing.T) {
 	t.Parallel()
 	const (
 		update = `UPDATE accounts SET balance = balance + 1 WHERE id <= 1000`
@@ -34,7 +34,7 @@ func TestIdentifiersFollowThoseOfACustomerWhoWroteTheirRow(t *testing.T) {
 				f.requireMirror()
 			}
 			appendEntry := func(accountID int) {
-				f.write(fmt.Sprintf(`UPDATE accounts SET balance = balance WHERE id = %d;`+insert+`VALUES (%[1]d, 0, 'earlier')`, accountID))
+				f.write(fmt.Sprintf(`SELECT FROM accounts WHERE id = %d FOR NO KEY UPDATE;`+insert+`VALUES (%[1]d, 0, 'earlier')`, accountID))
 			}
 			request := f.submit(test.source)
 			require.Empty(t, request.Evidence.Shadow.UnlinkedTables)
@@ -63,6 +63,25 @@ func TestUnlinkedIdentifiersFollowEveryWriteOfTheUpdatedTable(t *testing.T) {
 		f.requireLanded(current)
 		f.waitForCleanup()
 		assert.Equal(t, "true", f.queryText(`SELECT min(id) FILTER (WHERE account_id < 0) > max(id) FILTER (WHERE account_id = 0) FROM audit_log`), source)
+	}
+}
+
+func TestStagingStartsAgainIfGeneratedValuesWouldPrecedeThoseOfACustomer(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ definition, customerSQL string }{
+		"clock":                   {definition: `timestamptz DEFAULT clock_timestamp()`},
+		"sequence past its range": {`bigserial`, `SELECT setval('events_id_seq', 100000000);`},
+		"sequence in its range":   {`bigserial`, `SELECT setval('events_id_seq', start_value) FROM pg_sequences WHERE starts_with(sequencename, 'range_');`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE events (id `+test.definition+` PRIMARY KEY, account_id int, peer_id bigint REFERENCES accounts)`)
+			current := f.stage(f.submit(`UPDATE accounts SET balance = balance + 1 WHERE id <= 1000;
+				INSERT INTO events (account_id, peer_id) SELECT 9 - id, id FROM accounts WHERE id = 2`))
+			f.write(test.customerSQL + `SELECT FROM accounts WHERE id = 7 FOR NO KEY UPDATE; INSERT INTO events (account_id) VALUES (7)`)
+			f.requireLanded(current)
+			f.write(`INSERT INTO events (account_id, peer_id) VALUES (7, 3)`)
+			assert.Equal(t, "{NULL,2,3}", f.queryText(`SELECT array_agg(peer_id ORDER BY id) FROM events`))
+		})
 	}
 }
 

@@ -22,8 +22,6 @@ type lookup struct {
 	derived *derivedTable
 	// readColumns are those whose update matters.
 	readColumns []string
-	// followsEveryWrite is true if any update matters, even one that changes no value. root then has a unit.
-	followsEveryWrite bool
 	// loggedColumns are those that formatKeys needs.
 	loggedColumns []string
 	// formatKeys returns a query for the keys, as text, that the row versions in changes, a FROM item, can affect.
@@ -229,9 +227,6 @@ func (l lookup) selectUnseenChanges(w workspace, logs map[uint32]*changeLog) str
 		return selectUnseen(l.derived.getChangesName(w), "true")
 	}
 	conditions := []string{"pgland_changed IS NULL"}
-	if l.followsEveryWrite {
-		conditions = []string{"true"}
-	}
 	for _, name := range l.listWatchedColumns() {
 		conditions = append(conditions, fmt.Sprintf("pgland_changed[%d]", slices.Index(logs[l.root.OID].watchedColumns, name)+1))
 	}

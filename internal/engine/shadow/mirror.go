@@ -243,7 +243,8 @@ func (j *job) reserveValues(ctx context.Context) error {
 		return nil
 	}
 	batch := j.beginBatch()
-	batch.Queue(fmt.Sprintf(`INSERT INTO pgland_shadow.reserved_%d SELECT s.oid, number, nextval(s.oid) FROM (SELECT DISTINCT unnest($1::oid[]) AS oid) s,
+	batch.Queue(fmt.Sprintf(`INSERT INTO pgland_shadow.reserved_%d
+		SELECT s.oid, number, nextval(coalesce(to_regclass('pgland_shadow.range_%[1]d_' || s.oid), s.oid::regclass)) FROM (SELECT DISTINCT unnest($1::oid[]) AS oid) s,
 		pg_sequence_last_value('pgland_shadow.taken_%[1]d') taken,
 		generate_series((SELECT coalesce(max(number) + 1, 0) FROM pgland_shadow.reserved_%[1]d WHERE sequence_oid = s.oid),
 		                taken + least(greatest(2 * taken, $2), $3)) number`, j.id),

@@ -22,7 +22,10 @@ func (j *job) createObjects(ctx context.Context) error {
 	j.startOverloadWatch()
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.bindScripts()
-	err = j.createJobTables(ctx)
+	err = j.createSequenceRanges(ctx)
+	if err == nil {
+		err = j.createJobTables(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type plan struct {
 	writesInPlace bool
 	// resolvesConflicts is true if plain SQL may avoid a unique violation that staging meets.
 	resolvesConflicts bool
+	// rangedSequenceOIDs are the sequences to which rule 1 of lock_order.go applies.
+	rangedSequenceOIDs []uint32
 
 	fenced []execution.Step
 	// fencedSQL has the SQL of the fenced steps that read the transaction's time.
@@ -84,6 +86,7 @@ type planner struct {
 	// deferredGuards follow the last statement.
 	deferredGuards []guard
 	sequenceUses   []sequenceUse
+	generations    []generation
 	triggerActions []triggerAction
 	// functionTableOIDs are the tables that functions and triggers of the current statement read.
 	functionTableOIDs []uint32
@@ -165,12 +168,10 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 		}
 	}
 	err = p.addConstraints(ctx)
-	if err == nil {
-		err = p.addRegenerationLookups(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
+	p.orderGeneratedValues()
 	for _, p.step = range p.selectStagedQueries() {
 		err = p.addQuery(ctx)
 		if err != nil {

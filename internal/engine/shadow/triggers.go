@@ -61,7 +61,6 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 	}
 	for _, trigger := range triggers {
 		p.Add(trigger.Traits)
-		p.addSequenceUses(rows.getOwner(), trigger.Traits, nil)
 		mayGenerate := trigger.GeneratesValues || len(rows.table.generatedColumns) > 0
 		if mayGenerate {
 			rows.table.generatedColumns = addDistinct(rows.table.generatedColumns, trigger.AssignedColumns...)
@@ -80,6 +79,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		if err != nil {
 			return fmt.Errorf("it fires trigger %s on %s, and %w", trigger.Name, rows.table.QualifiedName, err)
 		}
+		p.addTriggerGenerations(rows, trigger)
 		if !trigger.IsBefore {
 			p.lateReadOIDs = append(p.lateReadOIDs, p.functionTableOIDs[earlierReadCount:]...)
 		}

@@ -29,7 +29,7 @@ type unit struct {
 	inputs []*unit
 	// isConstant is true for the unit of the inserts that read no table. It is never repaired.
 	isConstant bool
-	// generatesUnderRowLock is true if plain SQL would generate the unit's identifiers or clock readings after a row lock.
+	// generatesUnderRowLock is true if rule 2 of lock_order.go applies to the unit.
 	generatesUnderRowLock bool
 	// joinsByKey is true if a step joins two relations of the workspace.
 	joinsByKey bool

@@ -326,6 +326,9 @@ func (p *plan) listFragmentRelations(w workspace, f *fragment) []string {
 	definitions := []string{w.formatCreation(f.getName(w)+" ("+strings.Join(elements, ", ")+")", "")}
 	for _, name := range t.defaultedColumns {
 		value := p.routines.Rewrite(t.facts.Columns[name].Default, w.schema)
+		if slices.Contains(p.rangedSequenceOIDs, t.facts.Columns[name].SequenceOID) {
+			value = formatRangedDefault(t.facts.Columns[name].SequenceOID)
+		}
 		if w.isMirror && t.facts.Columns[name].SequenceOID != 0 {
 			value = fmt.Sprintf(`%s.take_value(%d)`, w.schema, t.facts.Columns[name].SequenceOID)
 		}

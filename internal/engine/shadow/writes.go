@@ -148,7 +148,7 @@ func (p *planner) addModification(ctx context.Context, placed placedWrite, analy
 	if parts.err != nil {
 		return parts.err
 	}
-	p.addSequenceUses(placed.owner, analyzed.traits, nil)
+	p.addGenerations(generation{owner: placed.owner, target: t, isInUpdatedRow: rows == nil}, analyzed.traits, nil)
 	placed.mayGenerate = placed.mayGenerate || len(t.generatedColumns) > 0
 	if placed.mayGenerate {
 		t.generatedColumns = addDistinct(t.generatedColumns, description.columns...)

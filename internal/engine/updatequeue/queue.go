@@ -75,14 +75,14 @@ type Table struct {
 // Build returns the queue for as many of the root tables rootOIDs as possible, or nil.
 // obstacle says why one of them is omitted. querier is the session that executes file.
 func Build(
-	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32,
+	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32, rangedSequences []string,
 ) (queue *Queue, obstacle string, err error) {
 	analysis, err := footprint.AnalyzeQueue(ctx, querier, file, tables)
 	if err != nil {
 		return nil, "", err
 	}
 	for {
-		found, err := analysis.FindRange(rootOIDs)
+		found, err := analysis.FindRange(rootOIDs, rangedSequences)
 		if err == nil && len(found.Tables) > 0 {
 			queue, err = newQueue(found)
 		}

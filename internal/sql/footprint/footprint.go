@@ -60,6 +60,9 @@ type Footprint struct {
 	UntrackedReads []UntrackedRead  `json:"untracked_reads,omitempty"`
 	// Uses is for [Footprint.IndexUses].
 	Uses []UseGroup `json:"uses,omitempty"`
+	// RangedSequences is the result of ListRangeCandidates if a landing can draw the values of all
+	// those sequences from ranges that it claims with its verdict. The caller sets it.
+	RangedSequences []string `json:"ranged_sequences,omitempty"`
 	// SchemaObjects has the sorted OIDs of the relations and functions whose
 	// definitions the execution may depend on. If it is nil, that can be any object.
 	SchemaObjects []uint32 `json:"schema_objects"`

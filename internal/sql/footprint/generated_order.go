@@ -20,6 +20,22 @@ func (x *UseIndex) GeneratesValuesUnderOwnLock(index int) bool {
 	return false
 }
 
+// ListRangeCandidates returns the names of all sequences that the file can advance, or nil if one is unknown.
+func (f *Footprint) ListRangeCandidates() (names []string) {
+	for _, group := range f.Uses {
+		names = addNames(names, group.Sequences...)
+	}
+	if f.IsOpaque || slices.Contains(names, anyName) {
+		return nil
+	}
+	return names
+}
+
+// GeneratesUnrangedValues is GeneratesOrderedValues without the sequences in rangedSequences.
+func (u *SessionUse) GeneratesUnrangedValues(rangedSequences []string) bool {
+	return u.readsAdvancingClock() || !containsAll(rangedSequences, u.Sequences)
+}
+
 // findGenerationObstacle checks invariant 5 of queue.go for an access that needs the copy, and so loses its lock.
 func (p *queuePlanner) findGenerationObstacle(locking *access) string {
 	// The first statement computes all its rows, with their defaults and BEFORE triggers, before its first AFTER trigger.
@@ -28,7 +44,7 @@ func (p *queuePlanner) findGenerationObstacle(locking *access) string {
 			current.getLastOrder() == p.FirstIndex && !p.startsWithDoBlock
 	}
 	if p.hasSite(func(current *site) bool {
-		return current.sessionUse.GeneratesOrderedValues() && !precedesLock(current) && !p.isReplayed(current)
+		return current.sessionUse.GeneratesUnrangedValues(p.rangedSequences) && !precedesLock(current) && !p.isReplayed(current)
 	}) {
 		return "the same code generates identifiers or reads the clock, which it must do while it holds their locks"
 	}

@@ -11,7 +11,7 @@ package footprint
 //  2. Every other access that could see one of those updates, or locks rows, runs on the copy too.
 //  3. The triggers and constraints of the updates do the same at the end of the range.
 //  4. A rewritten function does the same when it runs as the proposal's role.
-//  5. No code advances a sequence or reads the clock after a lock that the queue delays.
+//  5. No code reads the clock, or advances a sequence that has no range, after a lock that the queue delays.
 
 import (
 	"context"
@@ -96,18 +96,19 @@ func AnalyzeQueue(ctx context.Context, querier catalog.Querier, file *proposal.F
 type queuePlanner struct {
 	*analyzer
 	QueueRange
-	rangeAccesses []*access
-	rangeWrites   []*write
-	queuedOIDs    []uint32
+	rangeAccesses   []*access
+	rangeWrites     []*write
+	queuedOIDs      []uint32
+	rangedSequences []string
 	// startsWithDoBlock is true if the statement at FirstIndex is a DO.
 	startsWithDoBlock bool
 	timings           map[*site]Timing
 }
 
 // FindRange omits those of rootOIDs that no procedural code updates. It returns a
-// *[QueueError] if another one breaks an invariant.
-func (q *QueueAnalysis) FindRange(rootOIDs []uint32) (*QueueRange, error) {
-	p := &queuePlanner{analyzer: q.analyzer}
+// *[QueueError] if another one breaks an invariant. rangedSequences is that of the file's [Footprint].
+func (q *QueueAnalysis) FindRange(rootOIDs []uint32, rangedSequences []string) (*QueueRange, error) {
+	p := &queuePlanner{analyzer: q.analyzer, rangedSequences: rangedSequences}
 	var indexes []int
 	var updatedOIDs []uint32
 	for _, current := range p.writes {

@@ -32,9 +32,8 @@ type statementPlan struct {
 	subqueries layer
 	// inputs lists the columns whose values decide what the statement does with a row of source.
 	inputs []*column
-	// outputs has the select list of a SELECT or an INSERT over inputs, and insertedNames the columns that an INSERT assigns those to.
-	outputs       []expression
-	insertedNames []string
+	// outputs has the select list of a SELECT or an INSERT over inputs.
+	outputs []expression
 	// sql is the statement over sourceName. returningSQL is the same with a RETURNING clause.
 	sql          expression
 	returningSQL expression
@@ -177,7 +176,6 @@ func (s *scope) lowerInsert(node *pg.Node) *statementPlan {
 		query.ValuesLists = nil
 	}
 	plan := s.lowerSelectStatement(query)
-	plan.insertedNames = mapSlice(statement.Cols, func(target *pg.Node) string { return target.GetResTarget().Name })
 	converter := &template{scope: s}
 	statement.SelectStmt = wrapSelect(&pg.SelectStmt{WhereClause: converter.newParameter(plan.sql)})
 	if hasNode[*pg.SubLink](statement) {

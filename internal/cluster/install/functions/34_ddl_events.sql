@@ -188,6 +188,7 @@ BEGIN
       -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.register_write();
     ELSIF TG_TAG IN ('GRANT', 'REVOKE') OR split_part(TG_TAG, ' ', 1) IN ('ALTER', 'DROP') AND split_part(TG_TAG, ' ', 2) = ANY (routine_keywords) THEN
+      PERFORM pgland.share_scratch_sequences() WHERE TG_TAG IN ('GRANT', 'REVOKE');
       -- The context has more than one line if the command is nested, and so is not in current_query().
       GET DIAGNOSTICS context = PG_CONTEXT;
       PERFORM pgland.share_function_catalog() FROM unnest(routine_keywords) keyword

@@ -1,0 +1,133 @@
+-- A plan can generate identifiers before it has the row locks that the file would hold. It then takes them
+-- from a range ahead of the sequence, and claims that range as it commits. journal/lock-order.md has the options.
+--
+-- Invariants:
+--
+-- 1. A claim succeeds only if the sequence has returned no value of the range, and none above it.
+-- 2. It follows the landing's last row lock, so each value is as if it were generated under all of them.
+-- 3. The sequence does not move before the claim, so a failed attempt uses no value.
+-- 4. The verdict restores the file of each redirected sequence, so no other session sees the redirection.
+--
+-- SQLSTATE PL021: the sequence has reached the range.
+
+-- Returns a position that target is unlikely to pass within duration, by a sample of its rate. The
+-- distance is at most 1% of the values that remain for the sequence and for the columns that it fills.
+CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval) RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
+  earlier_position numeric := pgland.get_sequence_position(definition);
+  seconds numeric := extract(epoch FROM duration);
+  sample_seconds numeric := least(greatest(seconds / 400, 0.01), 0.3);
+  max_value numeric := least(definition.seqmax, (
+    SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
+    FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+    WHERE refclassid = 'pg_class'::regclass AND refobjid = target));
+  last_position numeric;
+  step_count numeric;
+BEGIN
+  PERFORM pg_sleep(sample_seconds);
+  last_position := pgland.get_sequence_position(definition);
+  -- The addend and the factor cover the sampling error.
+  step_count := 2 * ((last_position - earlier_position) / definition.seqincrement + 2) * seconds / sample_seconds;
+  step_count := least(step_count, (max_value - last_position) / definition.seqincrement / 100);
+  RETURN last_position + floor(greatest(step_count, 0)) * definition.seqincrement;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.raise_range_conflict(target oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE 'sequence % reached the identifiers that the landing had generated ahead of it', target::regclass USING ERRCODE = 'PL021';
+END $$;
+
+-- Moves the ascending sequence target from below first_value to at least last_value, in one atomic step.
+--
+-- As in advance_sequence, that is a call of nextval with another increment. Its bound makes it fail from first_value on.
+CREATE OR REPLACE FUNCTION pgland.claim_sequence_range(target oid, first_value numeric, last_value numeric) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- The first call of nextval adds no increment.
+  distance numeric := last_value - coalesce(pg_sequence_last_value(target), nextval(target));
+  claimed_value bigint;
+BEGIN
+  BEGIN
+    DISCARD SEQUENCES;
+    UPDATE pg_sequence SET seqincrement = distance, seqcache = 33, seqcycle = false, seqmax = least(seqmax, first_value - 1 + distance)
+    WHERE seqrelid = target AND seqincrement > 0 AND distance > last_value - first_value;
+    IF FOUND THEN
+      claimed_value := nextval(target);
+    END IF;
+    RAISE SQLSTATE 'PL011';
+  EXCEPTION WHEN SQLSTATE 'PL011' OR sequence_generator_limit_exceeded THEN
+    NULL;
+  END;
+  IF (claimed_value >= last_value) IS NOT TRUE THEN
+    PERFORM pgland.raise_range_conflict(target);
+  END IF;
+END $$;
+
+-- Returns the sequences of every schema that have one of names, which are those of footprint.SessionUse.
+-- It returns NULL if a name has no sequence, if one cannot be redirected, or if they would need over half of the slots.
+CREATE OR REPLACE FUNCTION pgland.find_redirectable_sequences(names text[]) RETURNS oid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT array_agg(seqrelid ORDER BY seqrelid)
+    FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid, lower(btrim(split_part(relname, '.', -1), '" ')) name
+    WHERE name = ANY (names) AND relpersistence <> 't'
+    HAVING count(DISTINCT name) = cardinality(names) AND count(*) <= 8 AND bool_and(
+      seqincrement > 0 AND NOT seqcycle AND relpersistence = 'p' AND NOT pgland.is_new_relation(seqrelid) AND NOT pgland.is_installed_object(relnamespace, relname)
+      AND reltablespace = (SELECT reltablespace FROM pg_class WHERE oid = 'pgland.scratch_sequence_1'::regclass)));
+END $$;
+
+-- Precedes a customer's GRANT or REVOKE, which would fail with "tuple concurrently updated" if it
+-- waited for the row of a redirected sequence instead. The watchdog limits this wait.
+CREATE OR REPLACE FUNCTION pgland.share_scratch_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(1885826149, slot) FROM generate_series(1, 16) slot;
+END $$;
+
+-- Makes nextval on the sequences with names return values of a range until the verdict, which is expected within duration.
+-- Each gets the file of a scratch sequence, so defaults, identity columns, stored code and currval run unchanged.
+CREATE OR REPLACE FUNCTION pgland.redirect_sequences(secret text, names text[], duration interval) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  targets oid[];
+  target oid;
+  slot integer := 0;
+  scratch regclass;
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  -- A proposal's code cannot be this statement, even if it has registered a secret.
+  IF current_query() <> 'SELECT pgland.redirect_sequences($1, $2, $3)' THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  PERFORM pg_sequence_last_value(unnest(pgland.find_redirectable_sequences(names))); -- Its lock excludes ALTER SEQUENCE.
+  targets := pgland.find_redirectable_sequences(names);
+  IF targets IS NULL THEN
+    RAISE 'the definition of one of the sequences % has changed since the rehearsal', names USING ERRCODE = 'PL002', HINT = 'Submit the proposal again.';
+  END IF;
+  FOREACH target IN ARRAY targets LOOP
+    LOOP
+      slot := slot + 1;
+      scratch := to_regclass('pgland.scratch_sequence_' || slot);
+      IF scratch IS NULL THEN
+        RAISE 'other landings use all scratch sequences, or an open transaction has changed privileges' USING ERRCODE = 'lock_not_available';
+      END IF;
+      EXIT WHEN pg_try_advisory_xact_lock(1885826149, slot);
+    END LOOP;
+    -- The row lock waits for another landing that has redirected target.
+    INSERT INTO pgland.pending_objects SELECT 'sequence_file', oid, relfilenode::bigint FROM pg_class WHERE oid = target FOR UPDATE;
+    INSERT INTO pgland.pending_objects VALUES ('sequence_range', target, setval(scratch, pgland.predict_sequence_position(target, duration)));
+    UPDATE pg_class SET relfilenode = pg_relation_filenode(scratch) WHERE oid = target;
+  END LOOP;
+END $$;
+
+-- Ends the redirection of target, and claims the values after initial_position that were drawn.
+CREATE OR REPLACE FUNCTION pgland.restore_sequence(target oid, initial_position numeric) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  last_value bigint := pg_sequence_last_value(target);
+BEGIN
+  UPDATE pg_class SET relfilenode = (SELECT value FROM pgland.pending_objects WHERE kind = 'sequence_file' AND object_oid = target)::bigint::oid WHERE oid = target;
+  IF last_value > initial_position THEN
+    PERFORM pgland.claim_sequence_range(target, initial_position + 1, last_value);
+  END IF;
+END $$;

@@ -1,0 +1,43 @@
+-- The ranges of a job: see 28_sequence_ranges.sql. Its sessions draw from the sequence range_J_S instead of the sequence S.
+
+CREATE OR REPLACE FUNCTION pgland_shadow.create_sequence_range(job bigint, secret text, target oid, duration interval) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
+  name text := format('pgland_shadow.range_%s_%s', job, target);
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, secret);
+  IF NOT has_sequence_privilege(pgland.get_proposal_role(), target, 'USAGE, UPDATE') THEN
+    RAISE 'permission denied for sequence %', target::regclass USING ERRCODE = 'insufficient_privilege';
+  ELSIF definition.seqincrement < 0 OR definition.seqcycle THEN
+    RAISE 'the change cannot be staged key by key, because it uses sequence %, which descends or cycles, after it locks rows', target::regclass
+      USING ERRCODE = 'PL002', HINT = 'Put the INSERT before every UPDATE and DELETE.';
+  END IF;
+  EXECUTE format('CREATE SEQUENCE %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s', name, definition.seqincrement, definition.seqmin, definition.seqmax,
+    least(pgland.predict_sequence_position(target, duration)::numeric + definition.seqincrement, definition.seqmax));
+  PERFORM pgland_shadow.set_privileges(name, 'USAGE', pgland.get_proposal_role());
+END $$;
+
+-- Fails if one of targets has reached its range. In the transaction that has swapped the job, it also claims the ranges.
+CREATE OR REPLACE FUNCTION pgland_shadow.verify_sequence_ranges(job bigint, secret text, targets oid[], is_claim boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS $$
+DECLARE
+  target oid;
+  range_oid regclass;
+  first_value bigint;
+  last_value bigint;
+BEGIN
+  IF (is_claim AND (SELECT transaction_id FROM pgland_shadow.jobs WHERE id = job) = pg_current_xact_id_if_assigned()) IS NOT TRUE THEN
+    PERFORM pgland_shadow.require_write_secret(job, secret);
+  END IF;
+  FOREACH target IN ARRAY targets LOOP
+    range_oid := format('pgland_shadow.range_%s_%s', job, target);
+    SELECT seqstart, pg_sequence_last_value(range_oid) INTO first_value, last_value FROM pg_sequence WHERE seqrelid = range_oid;
+    CONTINUE WHEN last_value IS NULL;
+    IF is_claim THEN
+      PERFORM pgland.claim_sequence_range(target, first_value, last_value);
+    ELSIF pg_sequence_last_value(target) >= first_value THEN
+      PERFORM pgland.raise_range_conflict(target);
+    END IF;
+  END LOOP;
+END $$;
