@@ -32,7 +32,7 @@ var (
 		pgland.check_history pgland.expire_declarations pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
 		pgland.terminate_realtime_runners pgland.update_dump_members
 		pgland_shadow.abandon_job pgland_shadow.add_hot_rows pgland_shadow.adopt_job pgland_shadow.attach_job pgland_shadow.change_placeholders
-		pgland_shadow.analyze_swapped_table pgland_shadow.create_rewrite_queue
+		pgland_shadow.analyze_swapped_table pgland_shadow.create_rewrite_queue pgland_shadow.set_polled_tables
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
 		pgland_shadow.create_log_function pgland_shadow.delete_last_pages pgland_shadow.describe_node pgland_shadow.detach_job pgland_shadow.drop_job
 		pgland_shadow.list_volumes pgland_shadow.loosen_job_dependencies pgland_shadow.prepare_shrinking pgland_shadow.request_lock

@@ -18,6 +18,8 @@ const (
 	listSwappedJobsSQL = `SELECT DISTINCT split_part(relname, '_', 2)::bigint FROM pg_class
 		WHERE relnamespace = to_regnamespace('pgland_shadow') AND (starts_with(relname, 'replaced_') AND relkind = 'r' OR starts_with(relname, 'swapped_'))
 		  AND to_regclass('pgland_shadow.barrier_' || split_part(relname, '_', 2)) IS NOT NULL`
+	// requireRewritesSQL allows for a partly restored dump.
+	requireRewritesSQL = `DO $$ BEGIN EXECUTE coalesce('SELECT ' || to_regprocedure('pgland_shadow.require_finished_rewrites()'), ''); END $$`
 	// listGuardIndexesSQL finds the guards of schema versions up to 30, with their tables.
 	listGuardIndexesSQL = `SELECT indexrelid::regclass::text, indrelid::regclass::text FROM pg_proc p
 		JOIN pg_depend ON refclassid = p.tableoid AND refobjid = p.oid AND classid = 'pg_class'::regclass

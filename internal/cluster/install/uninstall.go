@@ -34,7 +34,7 @@ var errMissingTables = errors.New("the schema pgland was restored without its ta
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
 // It refuses while a server is running or an effect is undelivered, unless
-// force is true.
+// force is true. It always refuses while the rewrite after a swap is unfinished.
 func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	connection, err := connectAdmin(ctx, adminURL)
 	if err != nil {
@@ -72,6 +72,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := waitForOlderSnapshots(ctx, connection); err != nil {
 		return err
 	}
+	if err := executeWithLockRetry(ctx, connection, ownTables, requireRewritesSQL); err != nil {
+		return err
+	}
 	if err := shrinkPublications(ctx, connection); err != nil {
 		return err
 	}
@@ -97,7 +100,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		return err
 	}
 	defer stop()
-	statements := []string{dropSchemasSQL, restoreMarkersSQL, restoreUpgradedMarkersSQL, restoreCatalogSQL, restoreToastNamesSQL}
+	statements := []string{requireRewritesSQL, dropSchemasSQL, restoreMarkersSQL, restoreUpgradedMarkersSQL, restoreCatalogSQL, restoreToastNamesSQL}
 	if err := executeWithLockRetry(ctx, connection, ownTables, strings.Join(statements, "; ")); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}

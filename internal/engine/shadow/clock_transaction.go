@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,6 +15,9 @@ import (
 // A consumer that polls by a timestamp column takes the start of the oldest open transaction as its
 // cursor. Staged rows have a time long before their swap, so a transaction that began at that time
 // stays open until the swap has committed. It has no ID, snapshot or table lock, and so delays no vacuum.
+//
+// Its session can be terminated at any moment. The swap therefore requires the transaction while it holds
+// an exclusive lock on each polled table. A consumer whose cursor is from after that test reads after the commit.
 
 const (
 	clockApplicationName = "pgland_shadow_clock"
@@ -85,10 +89,13 @@ func (j *job) chooseClock(ctx context.Context) error {
 			tableOIDs = append(tableOIDs, t.OID)
 		}
 	}
-	err := j.control.QueryRow(ctx, `SELECT EXISTS (SELECT FROM unnest($1::oid[]) oid WHERE pgland_shadow.has_incremental_reader(oid))`, tableOIDs).Scan(&j.needsClock)
+	var polledOIDs []uint32
+	err := j.control.QueryRow(ctx, `SELECT array_agg(oid) FROM unnest($1::oid[]) oid WHERE pgland_shadow.has_incremental_reader(oid)`, tableOIDs).Scan(&polledOIDs)
 	if err != nil {
 		return err
 	}
+	j.needsClock = len(polledOIDs) > 0
+	j.polledTables = slices.DeleteFunc(slices.Clone(j.tables), func(t *table) bool { return !t.isInPlace || !slices.Contains(polledOIDs, t.OID) })
 	if !j.needsClock {
 		j.clock.close(ctx)
 	}
@@ -122,4 +129,17 @@ func (j *job) extendClock(ctx context.Context, batch *pgx.Batch) {
 		}
 		return err
 	})
+}
+
+// savePolledTables precedes the fences of an attempt, which lock those tables.
+func (j *job) savePolledTables(ctx context.Context) error {
+	if !j.writesInPlace {
+		return nil
+	}
+	var rootOIDs []uint32
+	for _, t := range j.polledTables {
+		rootOIDs = append(rootOIDs, t.OID)
+	}
+	_, err := j.control.Exec(ctx, `SELECT pgland_shadow.set_polled_tables($1, $2)`, j.id, rootOIDs)
+	return err
 }

@@ -101,6 +101,7 @@ func TestUninstallWaitsForSnapshotsThatAreOlderThanASwap(t *testing.T) {
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, "")
 	reader := f.landAndStop(addPoint)
+	f.declareNoIncrementalReaders()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.Error(t, install.Uninstall(ctx, f.AdminURL, true))

@@ -91,6 +91,7 @@ func TestExportWorksAfterARemovalThatPrecedesTheCleanup(t *testing.T) {
 		originalDefinition := f.queryText(exportDefinitionSQL)
 		require.NoError(t, f.landAndStop(addPoint).Close(t.Context()))
 		if usesUninstall {
+			f.declareNoIncrementalReaders()
 			require.NoError(t, install.Uninstall(t.Context(), f.AdminURL, true))
 			assert.Equal(t, originalDefinition, f.queryText(exportDefinitionSQL))
 		} else {

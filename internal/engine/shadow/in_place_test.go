@@ -16,6 +16,7 @@ const fewCreditsChange = `-- pgland:drift 100%
 
 func TestTableThatReceivesFewRowsIsNotCopied(t *testing.T) {
 	f := newFixture(t, "")
+	f.declareNoIncrementalReaders() // Otherwise the swap waits for the reader of the ledger.
 	const describeLedgerSQL = `SELECT array_agg((pg_relation_filenode(tgrelid), tgname, tgenabled) ORDER BY oid) FROM pg_trigger WHERE starts_with(tgrelid::regclass::text, 'ledger')`
 	expected := f.queryText(describeLedgerSQL)
 	current := f.stage(f.submit(fewCreditsChange))

@@ -61,6 +61,8 @@ type job struct {
 	clock        *clockTransaction
 	needsClock   bool
 	hasLostClock bool
+	// polledTables get staged times in place, and can have a consumer that polls by time.
+	polledTables []*table
 	// hasStagedRange is true once this start has committed a range.
 	hasStagedRange atomic.Bool
 	// findings is nil unless the job is a comparison on a branch. Its id is then 0.

@@ -77,6 +77,7 @@ func TestUninstallRestoresAMarkerColumn(t *testing.T) {
 	t.Parallel()
 	f, _ := startLeaderOfCluster(t, 0, "")
 	require.NoError(t, f.landAndStop(addPoint).Close(t.Context()))
+	f.declareNoIncrementalReaders()
 	require.NoError(t, install.Uninstall(t.Context(), f.AdminURL, true))
 	assert.Equal(t, "0", f.queryText(`(SELECT count(*) FROM pg_attribute WHERE attlen = 3) + (SELECT count(*) FROM pg_statistic_ext)`))
 	assert.Equal(t, "true", f.queryText(`SELECT reltoastrelid::regclass::text = 'pg_toast.pg_toast_' || oid FROM pg_class WHERE relname = 'accounts'`), "pg_upgrade needs that name")

@@ -136,11 +136,11 @@ func (j *job) findRecentStandbyHolder(ctx context.Context) string {
 		return ""
 	}
 	minAge := maxReplayWait
-	if len(j.listSwappedTables()) > 1 {
+	if len(j.listLockedTables()) > 1 {
 		minAge = 0
 	}
 	return j.nodes.visitSynchronousStandbys(func(n *node) (string, error) {
-		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listSwappedOIDs(), minAge, j.stager.Config.CancelledRoles)
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), minAge, j.stager.Config.CancelledRoles)
 		if err != nil {
 			return "", err
 		}

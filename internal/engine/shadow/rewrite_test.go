@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/declaration"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
@@ -111,6 +112,18 @@ func TestDeclaredTableGetsNoRewriteAndNoOpenTransaction(t *testing.T) {
 	assert.Equal(t, "1", f.queryText(`SELECT count(*) FROM accounts WHERE `+isAfterSwapSQL), "only the marked row")
 }
 
+func TestUninstallRefusesUntilTheRewriteHasEnded(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, "")
+	startCleanup, laterID := f.landWithoutCleanup(addPoint)
+	require.ErrorContains(t, install.Uninstall(t.Context(), f.AdminURL, true), "pgland declare no-incremental-readers public.accounts")
+	leader := startCleanup()
+	leader.waitForCleanup()
+	leader.stop()
+	require.NoError(t, install.Uninstall(t.Context(), f.AdminURL, true))
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM accounts WHERE xmin::text::bigint < `+laterID))
+}
+
 func TestRewriteSkipsNoTriggerOfAnotherTable(t *testing.T) {
 	f := newFixture(t, "")
 	startCleanup, _ := f.landWithoutCleanup(addPoint)
@@ -172,6 +185,51 @@ func TestRowsGetANewTimeIfThatTransactionIsLost(t *testing.T) {
 				f.requireLanded(current)
 			})
 			f.waitForCleanup()
+		})
+	}
+}
+
+// The replaced function suspends the swap between its last test of the clock transaction and its commit.
+func TestConsumerGetsTheRowsIfTheClockTransactionEndsDuringTheCommit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		countSQL      string
+		expectedCount int
+	}{
+		"swapped":  {`SELECT count(*) FROM accounts WHERE updated_at >= $1::text::timestamptz`, accountCount},
+		"in place": {`SELECT count(*) FROM ledger_1 WHERE created_at >= $1::text::timestamptz`, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `ALTER TABLE ledger ADD created_at timestamptz DEFAULT now();`)
+			f.Exec(t, `SET event_triggers = off;
+				CREATE OR REPLACE FUNCTION pgland_shadow.finish_swap(yield_keywords text[]) RETURNS void LANGUAGE sql SECURITY DEFINER SET lock_timeout = 0
+				  AS 'SELECT pg_advisory_xact_lock(7) FROM pgland_shadow.jobs WHERE transaction_id = pg_current_xact_id()'`)
+			blocker := f.Connect(t)
+			pgtest.Execute(t, blocker, `SELECT pg_advisory_lock(7)`)
+			current := f.stage(f.submit(fewCreditsChange))
+			previousCursor := f.queryText(`SELECT xact_start` + clockSessionSQL)
+			landed := make(chan error, 1)
+			go func() {
+				_, err := f.finish(current)
+				landed <- err
+			}()
+			const waiterSQL = `EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND `
+			f.waitUntil(waiterSQL + `pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted))`)
+			f.Exec(t, `SELECT pg_terminate_backend(pid, 60000)`+clockSessionSQL)
+
+			// The cursor of this pass is later than the staged time, so no later pass returns the rows.
+			consumer := pgtest.Connect(t, f.AppURL)
+			consumerID := consumer.PgConn().PID()
+			var rowCount int
+			polled := make(chan error, 1)
+			go func() {
+				polled <- consumer.QueryRow(t.Context(), test.countSQL, pgx.QueryExecModeSimpleProtocol, previousCursor).Scan(&rowCount)
+			}()
+			f.waitUntil(fmt.Sprintf(waiterSQL+`pid = %d AND query ^@ 'SELECT count' AND (state = 'idle' OR wait_event = 'relation'))`, consumerID))
+			require.NoError(t, blocker.Close(t.Context()))
+			require.NoError(t, <-landed)
+			require.NoError(t, <-polled)
+			assert.Equal(t, test.expectedCount, rowCount)
 		})
 	}
 }

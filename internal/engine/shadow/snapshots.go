@@ -51,7 +51,7 @@ func (j *job) waitUntilSwappable(ctx context.Context) error {
 // findNodeBlocker describes a node that does not answer, or a long holder of a swapped table on any node.
 func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
 	var blocker string
-	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listSwappedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
+	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listLockedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
 	if err == nil && blocker == "" {
 		err = j.control.QueryRow(ctx, findPredicateLockHolderSQL, j.listSwappedOIDs(), longHolderAge, maxPredicateLockCount).Scan(&blocker)
 	}

@@ -13,7 +13,7 @@ func (j *job) findStandbyHolder(ctx context.Context) string {
 		if !n.hasStandbyReaders() {
 			return ""
 		}
-		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listSwappedOIDs(), longStandbyHolderAge, j.stager.Config.CancelledRoles)
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), longStandbyHolderAge, j.stager.Config.CancelledRoles)
 		if err != nil {
 			holders = []string{err.Error()}
 		}
@@ -28,10 +28,10 @@ func (j *job) findStandbyHolder(ctx context.Context) string {
 func (j *job) startReplayGates(ctx context.Context) string {
 	return j.nodes.visitAll(func(n *node) string {
 		isHeld := n.gate != nil && !n.gate.hasEnded.Load()
-		if !n.hasStandbyReaders() || isHeld || (len(j.listSwappedOIDs()) == 1 && len(j.stager.Config.CancelledRoles) == 0) {
+		if !n.hasStandbyReaders() || isHeld || (len(j.listLockedOIDs()) == 1 && len(j.stager.Config.CancelledRoles) == 0) {
 			return ""
 		}
-		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listSwappedOIDs())
+		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listLockedOIDs())
 		if err != nil {
 			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
 		}

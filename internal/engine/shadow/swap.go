@@ -64,6 +64,9 @@ func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) e
 	if err := s.createWorkspace(ctx, connection, "PRESERVE ROWS"); err != nil {
 		return err
 	}
+	if err := s.savePolledTables(ctx); err != nil {
+		return err
+	}
 	if err := s.prepareInPlaceWrites(ctx, connection); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,11 +25,27 @@ const (
 	lockRequestSeconds = 0.003
 )
 
+// listLockedTables returns the root tables that the swap locks exclusively.
+func (j *job) listLockedTables() []*table {
+	return slices.Concat(j.listSwappedTables(), j.polledTables)
+}
+
+// listLockedOIDs returns the locked leaves of those tables, and the other members of each polled table's partition tree.
+func (j *job) listLockedOIDs() []uint32 {
+	oids := j.listSwappedOIDs()
+	for _, member := range j.program.Catalog.Tables {
+		if slices.ContainsFunc(j.polledTables, func(t *table) bool { return t.OID == member.RootOID }) {
+			oids = append(oids, member.OID)
+		}
+	}
+	return oids
+}
+
 // getAwaitedRoot returns the table for which the next fence waits, while the lock queue drains the others. It is
 // nil if the fence waits for one table after another. Each failure moves on to the next of those ways,
 // because the one that succeeds depends on the order in which customers lock the tables.
 func (j *job) getAwaitedRoot() *uint32 {
-	tables := j.listSwappedTables()
+	tables := j.listLockedTables()
 	index := j.lockFailureCount % (len(tables) + 1)
 	if len(tables) == 1 || index == 0 {
 		return nil
@@ -42,12 +59,12 @@ func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode 
 	if lockMode == swapLockMode && len(j.stager.Config.CancelledRoles) > 0 {
 		requests = append(requests, fence.LockRequest{
 			SQL:              cancelHoldersSQL,
-			Arguments:        []any{j.listSwappedOIDs(), j.stager.Config.CancelledRoles, lockRequestSeconds},
+			Arguments:        []any{j.listLockedOIDs(), j.stager.Config.CancelledRoles, lockRequestSeconds},
 			WarmingArguments: []any{nil, nil, 0},
 		})
 	}
 	awaitedOID := j.getAwaitedRoot()
-	for _, t := range j.listSwappedTables() {
+	for _, t := range j.listLockedTables() {
 		if awaitedOID != nil && t.OID != *awaitedOID {
 			requests = append(requests, fence.LockRequest{
 				SQL: requestLockSQL, Arguments: []any{j.id, t.OID, lockMode}, WarmingArguments: []any{j.id, t.OID, warmingLockMode},

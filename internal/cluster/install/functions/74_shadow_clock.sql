@@ -21,3 +21,20 @@ BEGIN
     RAISE 'the transaction that began at the staged time does not wait for this one' USING ERRCODE = 'lock_not_available';
   END IF;
 END $$;
+
+-- Makes the swap of job lock the root tables root_oids, into which it inserts in place.
+CREATE OR REPLACE FUNCTION pgland_shadow.set_polled_tables(job bigint, root_oids oid[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  UPDATE pgland_shadow.jobs SET polled_oids = coalesce(root_oids, '{}') WHERE id = job;
+END $$;
+
+-- Returns those tables and their partitions.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_polled_tables(job bigint) RETURNS SETOF regclass LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN QUERY WITH RECURSIVE tree (table_oid) AS (
+    SELECT unnest(polled_oids) FROM pgland_shadow.jobs WHERE id = job UNION ALL SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = table_oid)
+  SELECT table_oid::regclass FROM tree;
+END $$;

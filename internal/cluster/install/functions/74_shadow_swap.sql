@@ -33,6 +33,7 @@ BEGIN
   PERFORM FROM pgland_shadow.jobs WHERE id = job FOR NO KEY UPDATE;
   PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.verify_job(job, secret);
   PERFORM pgland_shadow.cancel_vacuum(live_oid) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
+  PERFORM pgland_shadow.cancel_vacuum(polled) FROM pgland_shadow.list_polled_tables(job) polled;
   FOR statement IN
     SELECT format('LOCK TABLE ONLY %s IN %s MODE', root, CASE lock_mode WHEN 'ACCESS EXCLUSIVE' THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END)
     FROM unnest(roots) root WHERE root <> awaited_root
@@ -50,7 +51,8 @@ BEGIN
   IF lock_mode NOT IN ('ACCESS SHARE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE') THEN
     RAISE 'invalid lock_mode "%"', lock_mode;
   END IF;
-  RETURN ARRAY(SELECT DISTINCT coalesce(pg_partition_root(live_oid), live_oid::regclass) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table');
+  RETURN ARRAY(SELECT DISTINCT coalesce(pg_partition_root(live_oid), live_oid::regclass) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table')
+    || (SELECT polled_oids::regclass[] FROM pgland_shadow.jobs WHERE id = job);
 END $$;
 
 -- Makes new transactions wait for a swapped root table, for at most 22 ms. See fence.LockQueue.
@@ -67,7 +69,7 @@ EXCEPTION WHEN lock_not_available THEN
   NULL;
 END $$;
 
--- Locks the tables that will be swapped, and their copies. A statement on a
+-- Locks the tables that will be swapped, their copies and the polled tables. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The copies come first, before any customer waits, unless a mirror locks them last.
 --
@@ -81,6 +83,7 @@ DECLARE
   deadline timestamptz := clock_timestamp() + interval '19 ms';
   leaves text;
   copies text;
+  polled_tables text := (SELECT string_agg(polled::text, ', ') FROM pgland_shadow.list_polled_tables(job) polled);
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   SELECT string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', ') INTO leaves, copies
@@ -108,7 +111,7 @@ BEGIN
       PERFORM pg_sleep(0.001) WHERE root <> awaited_root;
     END;
   END LOOP;
-  EXECUTE format('LOCK TABLE %s IN %s MODE', leaves, lock_mode);
+  EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', leaves, polled_tables), lock_mode);
 END $$;
 
 -- Names each TOAST table and its index after the table that gets it in the swap, which pg_upgrade and

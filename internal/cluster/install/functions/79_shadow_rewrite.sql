@@ -131,6 +131,25 @@ BEGIN
     WHERE job_id = job AND table_oid = target;
 END $$;
 
+-- Fails while a swap's rows wait for their rewrite. The lock waits for a swap that has yet to commit.
+CREATE OR REPLACE FUNCTION pgland_shadow.require_finished_rewrites() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  table_name text;
+BEGIN
+  -- A partly restored dump lacks tables, and needs no rewrite.
+  IF to_regclass('pgland_shadow.jobs') IS NULL OR to_regclass('pgland_shadow.rewrites') IS NULL OR to_regclass('pgland.declarations') IS NULL THEN
+    RETURN;
+  END IF;
+  LOCK TABLE pgland_shadow.jobs IN SHARE MODE;
+  SELECT c.oid::regclass INTO table_name FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id JOIN pg_class c ON c.oid = table_oid
+    WHERE transaction_id IS NOT NULL AND queue_oid = to_regclass(format('pgland_shadow.written_%s_%s', id, table_oid))
+      AND pgland_shadow.has_incremental_reader(table_oid);
+  IF FOUND THEN
+    RAISE 'a consumer that polls % by xmin would miss the rows of a large change, which are not rewritten yet: let a pgland server run until '
+      'pgland_shadow.rewrites is empty, or, if there is no such consumer, run `pgland declare no-incremental-readers %`', table_name, table_name;
+  END IF;
+END $$;
+
 -- Analyzes one leaf table that job has swapped, and returns false if none was left. It can cancel an ordinary autovacuum.
 CREATE OR REPLACE FUNCTION pgland_shadow.analyze_swapped_table(job bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' SET deadlock_timeout = '2ms' AS $$
