@@ -1,4 +1,4 @@
-# The change feed: a temporary slot that never resumes
+# The change feed: a stream that never resumes
 
 ## Problem
 
@@ -20,6 +20,29 @@ creation waits for open transactions, `idle_session_timeout` before streaming, `
 The feed is a WAL sender, so `synchronous_standby_names = '*'` counts it, and Patroni sets that value while no
 standby is available. A feed that acknowledged what it had read would release customers' commits that no standby
 has. It therefore acknowledges only what a majority and the [required standbys](bugs/feed-as-synchronous-standby.md) have flushed.
+
+### Keeping the slot
+
+The temporary slot had a cost that the table misses. Its creation waits for every open write transaction. With one
+uncommitted insert into an unrelated table, a change of leader got every `optimistic` proposal refused after 2 minutes. So did 4 GiB of WAL, the fixed limit.
+
+The wrong guess was that a persistent slot needs a durable index. It need not be resumed: the stream starts at a new marker, and the gap stays explicit.
+
+| Option | Result |
+| --- | --- |
+| **A persistent slot, if `max_slot_wal_keep_size` fits in half of the free space** | It survives a new leader, a restart and, where slots are synchronized, a failover. PostgreSQL bounds it while no server runs. `pg_upgrade` needs one more step. |
+| Each server holds a temporary copy of the slot | Not built. It needs no setting, but ends with the only server, and at a restart of the primary. |
+| A second server streams too | Not built. It is the only option with no WAL to read again, and it doubles the decoding on the primary. |
+| `shadow` after 10 s without a feed | Built and removed. The swap waits for the same open transaction, so the table was copied for nothing. |
+
+On three busy cores, beside an open write transaction, a search landed 3.3 and 4.1 s after `kill -9` of the leader. The election took 1.6 and 1.8 s.
+PostgreSQL read 95 and 110 MB of small records again in 1.0 to 1.8 s. So a transaction that has been open for minutes under heavy writes
+still delays a new leader for long. Above 128 MiB the feed prefers a new slot, at the start or as soon as the old transactions have ended.
+
+A prepared transaction holds the gate, so it also looked like a commit in progress, for which a new coverage waits. It now waits for the sessions that can be running `COMMIT PREPARED`.
+
+An insert of 2 million rows in 8 to 10 s is faster than the WAL sender. A search that was to land 2 s into it took 12.1, 12.1 and 13.0 s.
+Reading in bursts within each streamed block, also while a `Sync` waits, gave 11.7, 12.0 and 10.8 s, and was dropped.
 
 ## Throughput
 

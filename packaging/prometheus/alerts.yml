@@ -36,7 +36,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The change feed's slot retains {{ $value | humanize1024 }}B of WAL. It is dropped at 4 GiB."
+          summary: "The change feed's slot retains {{ $value | humanize1024 }}B of WAL."
 
       # The histogram's greatest finite bucket is 50 ms.
       - alert: PglandSlowFences

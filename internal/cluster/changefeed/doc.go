@@ -1,8 +1,8 @@
 // Package changefeed delivers the committed changes of the enrolled tables, in
 // commit order, from PostgreSQL's logical decoding.
 //
-// A [Feed] never resumes. Each connection creates a temporary replication slot,
-// which cannot outlive that connection, and tells the [Consumer] the position
+// A [Feed] never resumes. Each connection starts at the end of the WAL, in a
+// new replication slot or that of an earlier connection, and tells the [Consumer] the position
 // after which it is complete. When the connection ends for any reason the
 // Consumer is told so, and the next connection starts at a later position.
 // Commits in between are a gap: the Consumer must treat them as unknown.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,8 @@ import (
 
 // The defaults of [Config].
 const (
-	DefaultMaxRetainedWALBytes = 4 << 30
-	DefaultServerTimeout       = 10 * time.Second
-	DefaultBlockSizeBytes      = 4 << 20
+	DefaultServerTimeout  = 10 * time.Second
+	DefaultBlockSizeBytes = 4 << 20
 )
 
 // reconnectDelay separates the end of one stream from the start of the next.
@@ -41,9 +41,12 @@ var (
 
 // Config holds the limits of a [Feed]. A zero field selects its default.
 type Config struct {
+	// IsLeader reports whether this Feed may take the database's persistent slot from any
+	// other. If it is nil, the Feed uses only temporary slots.
+	IsLeader func(context.Context) (bool, error)
 	// MaxRetainedWALBytes is the amount of WAL that the slot may keep on the
 	// primary, because the feed lags or a write transaction stays open. Past
-	// it, the slot is dropped and coverage restarts.
+	// it, the slot is dropped and coverage restarts. The default depends on the free space.
 	MaxRetainedWALBytes int64
 	// ServerTimeout is the time after which PostgreSQL drops the slot of a
 	// silent feed, such as one in a paused process.
@@ -66,6 +69,8 @@ type Feed struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	state    atomic.Pointer[feedState]
+	// failedReuseCount counts the reuses of a slot since the last start of coverage.
+	failedReuseCount int
 }
 
 // feedState holds either the active stream or the reason why there is none.
@@ -78,7 +83,6 @@ type feedState struct {
 
 // New returns a Feed that is not yet running. registerer may be nil.
 func New(pool *primary.Pool, consumer Consumer, config Config, logger *slog.Logger, registerer prometheus.Registerer) *Feed {
-	config.MaxRetainedWALBytes = cmp.Or(config.MaxRetainedWALBytes, DefaultMaxRetainedWALBytes)
 	config.ServerTimeout = cmp.Or(config.ServerTimeout, DefaultServerTimeout)
 	config.BlockSizeBytes = cmp.Or(config.BlockSizeBytes, DefaultBlockSizeBytes)
 	feed := &Feed{pool: pool, consumer: consumer, config: config, logger: logger, metrics: newMetrics(registerer)}
@@ -89,6 +93,11 @@ func New(pool *primary.Pool, consumer Consumer, config Config, logger *slog.Logg
 // Run streams until ctx ends, and reconnects after every failure. It returns nil.
 func (f *Feed) Run(ctx context.Context) error {
 	defer f.setState(nil, errNotRunning)
+	var cleanup sync.WaitGroup
+	defer cleanup.Wait()
+	if f.config.IsLeader != nil {
+		cleanup.Go(func() { f.cleanStandbys(ctx) })
+	}
 	var lastMessage string
 	for {
 		err := f.runStream(ctx)

@@ -36,7 +36,7 @@ func (s *stream) monitorSlot(ctx context.Context) error {
 		// the slot that nobody is checking.
 		status, err := s.computeStatus(ctx, timeout/2)
 		switch {
-		case errors.Is(err, ErrLagLimit), errors.Is(err, ErrSlotLost):
+		case errors.Is(err, ErrLagLimit), errors.Is(err, ErrSlotLost), errors.Is(err, errReplaceable):
 			return err
 		case err != nil:
 			s.feed.logger.Debug("replication slot check failed", "error", err)
@@ -58,13 +58,16 @@ type standbyStatus struct {
 func (s *stream) computeStatus(ctx context.Context, timeout time.Duration) (standbyStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	// The slot exists on one server only, so a successful inspection shows that
+	// The sender runs on one server only, so a successful inspection shows that
 	// the quorum before it was read from that server.
 	quorum, err := s.feed.pool.GetQuorum(ctx)
 	if err != nil {
 		return standbyStatus{}, err
 	}
 	if err := s.inspectSlot(ctx, s.feed.pool); err != nil {
+		return standbyStatus{}, err
+	}
+	if err := s.checkReplacement(ctx); err != nil {
 		return standbyStatus{}, err
 	}
 	deliveredLSN := min(LSN(s.deliveredLSN.Load()), quorum.FlushLSN)
@@ -77,10 +80,11 @@ func (s *stream) computeStatus(ctx context.Context, timeout time.Duration) (stan
 func (s *stream) inspectSlot(ctx context.Context, querier catalog.Querier) error {
 	var retainedBytes int64
 	var nextTransactionID uint64
+	var kind slotKind
 	err := querier.QueryRow(ctx, `
-		SELECT (pg_current_wal_lsn() - restart_lsn)::bigint, pg_snapshot_xmax(pg_current_snapshot())
-		FROM pg_replication_slots WHERE slot_name = $1 AND restart_lsn IS NOT NULL`,
-		s.name).Scan(&retainedBytes, &nextTransactionID)
+		SELECT (pg_current_wal_lsn() - restart_lsn)::bigint, pg_snapshot_xmax(pg_current_snapshot()), `+slotKindSQL+`
+		FROM pg_replication_slots WHERE slot_name = $1 AND restart_lsn IS NOT NULL AND active_pid = $2 AND confirmed_flush_lsn <= $3`,
+		s.name, s.senderPID, LSN(s.deliveredLSN.Load())).Scan(&retainedBytes, &nextTransactionID, &kind)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return ErrSlotLost
 	}
@@ -89,10 +93,25 @@ func (s *stream) inspectSlot(ctx context.Context, querier catalog.Querier) error
 	}
 	s.recentTransactionID.Store(nextTransactionID)
 	s.feed.metrics.retainedWAL.Set(float64(retainedBytes))
-	if limit := s.feed.config.MaxRetainedWALBytes; retainedBytes > limit {
-		return fmt.Errorf("%w: it retained %d bytes, and the limit is %d", ErrLagLimit, retainedBytes, limit)
+	if s.limits.isOutdated(retainedBytes) {
+		limits, err := s.feed.loadRetentionLimits(ctx, querier, retainedBytes)
+		if err != nil {
+			return err
+		}
+		s.limits = limits
 	}
-	return nil
+	switch {
+	case retainedBytes > s.limits.maxRetainedBytes:
+		err = fmt.Errorf("%w: it retained %d bytes, and the limit is %d", ErrLagLimit, retainedBytes, s.limits.maxRetainedBytes)
+	case kind > s.limits.maxKind:
+		err = fmt.Errorf("%w: the primary's settings or free space no longer permit its kind", ErrSlotLost)
+	default:
+		return nil
+	}
+	s.cancel(err)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	return errors.Join(err, dropSlot(ctx, querier, s.name))
 }
 
 // sendStatus writes a standby status update. pglogrepl's function for it needs

@@ -3,7 +3,6 @@ package changefeed
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -14,26 +13,30 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/cluster/install"
 )
 
 const (
 	applicationName = "pgland_feed"
-	slotNamePrefix  = "pgland_feed_"
 	// slotLockTimeout bounds the wait of slot creation for one open transaction.
 	// The unfinished slot retains WAL and its backend does not notice a dead
 	// client, so the server must end the wait.
-	slotLockTimeout = "30s"
+	slotLockTimeout = 30 * time.Second
 	closeTimeout    = time.Second
 )
 
 var publicationNames = []string{"pgland_keyed", "pgland_keyless"}
 
-// slot is a temporary replication slot and the connection that owns it.
+// slot is a replication slot and the connection that streams from it.
 type slot struct {
 	name  string
 	start Position
-	// socket is ready for START_REPLICATION. Closing it drops the slot.
-	socket net.Conn
+	// socket is ready for START_REPLICATION. Closing it drops a temporary slot.
+	socket    net.Conn
+	senderPID uint32
+	// isReplaceable is true if a new slot would start sooner, but for an open transaction.
+	isReplaceable bool
 }
 
 // checkPublications fails if a publication is missing, for which PostgreSQL 18
@@ -69,14 +72,32 @@ func newSessionConfig(base *pgx.ConnConfig) *pgx.ConnConfig {
 
 // createSlot opens a replication connection and creates a slot. It waits for
 // the write transactions that are open, and holds no lock that they could need.
-func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Config) (*slot, error) {
+func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Config, kind slotKind, lockTimeout time.Duration) (*slot, error) {
+	name := install.FeedSlotPrefix + strings.ToLower(rand.Text()[:12])
+	persistence := ""
+	if kind == slotTemporary {
+		persistence = "TEMPORARY"
+	}
+	command := fmt.Sprintf("CREATE_REPLICATION_SLOT %s %s LOGICAL pgoutput (SNAPSHOT 'nothing', FAILOVER %t)", name, persistence, kind == slotFailover)
+	config := sessionConfig.Copy()
+	config.RuntimeParams["lock_timeout"] = strconv.FormatInt(lockTimeout.Milliseconds(), 10)
+	return connectSlot(ctx, config, limits, name, func(conn *pgconn.PgConn) (LSN, error) {
+		created, err := pglogrepl.ParseCreateReplicationSlot(conn.Exec(ctx, command))
+		if err != nil {
+			return 0, err
+		}
+		return pglogrepl.ParseLSN(created.ConsistentPoint)
+	})
+}
+
+// connectSlot opens a replication connection for the slot name. prepareSlot returns the LSN at which its stream starts.
+func connectSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Config, name string, prepareSlot func(*pgconn.PgConn) (LSN, error)) (*slot, error) {
 	config := sessionConfig.Config.Copy()
 	timeout := strconv.FormatInt(limits.ServerTimeout.Milliseconds(), 10)
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"client_encoding":           "SQL_ASCII", // no conversion
 		"replication":               "database",
 		"logical_decoding_work_mem": strconv.Itoa(limits.BlockSizeBytes) + "B",
-		"lock_timeout":              slotLockTimeout,
 		"idle_session_timeout":      timeout, // applies until streaming starts
 		"wal_sender_timeout":        timeout, // applies afterwards
 	})
@@ -94,16 +115,12 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 	if err != nil {
 		return nil, fmt.Errorf("read the timeline: %w", err)
 	}
-	name := slotNamePrefix + strings.ToLower(rand.Text()[:12])
-	created, err := pglogrepl.CreateReplicationSlot(ctx, conn, name, "pgoutput", pglogrepl.CreateReplicationSlotOptions{
-		Temporary: true, Mode: pglogrepl.LogicalReplication, SnapshotAction: "NOEXPORT_SNAPSHOT",
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create a replication slot: %w", err)
+	startLSN, err := prepareSlot(conn)
+	if err == nil {
+		err = conn.SyncConn(ctx)
 	}
-	startLSN, err := pglogrepl.ParseLSN(created.ConsistentPoint)
-	if err = errors.Join(err, conn.SyncConn(ctx)); err != nil {
-		return nil, fmt.Errorf("create a replication slot: %w", err)
+	if err != nil {
+		return nil, fmt.Errorf("prepare a replication slot: %w", err)
 	}
 	err = conn.Exec(ctx, "SET debug_logical_replication_streaming = buffered").Close()
 	if err != nil {
@@ -114,7 +131,7 @@ func createSlot(ctx context.Context, sessionConfig *pgx.ConnConfig, limits Confi
 		return nil, fmt.Errorf("take over the replication connection: %w", err)
 	}
 	start := Position{Timeline: uint32(system.Timeline), LSN: startLSN}
-	return &slot{name: name, start: start, socket: hijacked.Conn}, nil
+	return &slot{name: name, start: start, socket: hijacked.Conn, senderPID: hijacked.PID}, nil
 }
 
 // formatStartCommand selects protocol version 2, in which PostgreSQL sends a large

@@ -22,7 +22,7 @@ func TestLargeRollbackDuringSlotCreationCrashesNothing(t *testing.T) {
 	creationErrors := make(chan error, 1)
 	config := admin.Config()
 	go func() {
-		created, err := createSlot(t.Context(), config, Config{ServerTimeout: time.Minute, BlockSizeBytes: 256 << 10})
+		created, err := createSlot(t.Context(), config, Config{ServerTimeout: time.Minute, BlockSizeBytes: 256 << 10}, slotTemporary, slotLockTimeout)
 		if err == nil {
 			t.Cleanup(func() { assert.NoError(t, created.socket.Close()) })
 		}

@@ -12,17 +12,20 @@ package changefeed
 //     Patroni while no standby is available, the server counts the feed as a
 //     standby. The position is then also one that the required number of real
 //     standbys has flushed, and an invalid position follows it at once.
-//  4. The slot is dropped by this process past the WAL limit, and by the server
-//     when this process is silent.
+//  4. The slot is dropped by this process past the WAL limit. When this process is
+//     silent, the server drops a temporary slot, and limits a persistent one to
+//     max_slot_wal_keep_size.
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -37,13 +40,16 @@ type stream struct {
 	*slot
 	feed *Feed
 	// ctx ends with the stream, and its cause says why.
-	ctx context.Context
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
+	hasCoverage  bool
 	deliveredLSN atomic.Uint64
 	// recentTransactionID is a 64-bit ID within 2^31 of every ID in the stream.
 	recentTransactionID atomic.Uint64
 
 	markers markerQueue
+	limits  retentionLimits
 }
 
 // runStream runs one stream and returns the error that ended it.
@@ -71,8 +77,7 @@ func (f *Feed) runStream(ctx context.Context) error {
 		return err
 	}
 
-	f.setState(nil, errCreatingSlot)
-	slot, err := createSlot(ctx, config, f.config)
+	slot, limits, err := f.openSlot(ctx, markerConn, config)
 	if err != nil {
 		return err
 	}
@@ -80,23 +85,22 @@ func (f *Feed) runStream(ctx context.Context) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = slot.socket.Close() })
 
-	stream := &stream{slot: slot, feed: f, ctx: ctx, markers: markerQueue{requests: make(chan chan LSN), callerArrived: make(chan struct{}, 1)}}
+	stream := &stream{slot: slot, feed: f, ctx: ctx, cancel: cancel, limits: limits, markers: markerQueue{requests: make(chan chan LSN), callerArrived: make(chan struct{}, 1)}}
 	stream.deliveredLSN.Store(uint64(slot.start.LSN))
-	// This also proves that markerConn outlived the creation of the slot.
-	if err := stream.inspectSlot(ctx, markerConn); err != nil {
-		return err
-	}
 	decoder := newDecoder(f.consumer, &stream.recentTransactionID, f.metrics.changes)
 	decoder.transcoder = transcoder
 	frontend := pgproto3.NewFrontend(bufio.NewReaderSize(newPacedReader(stream, decoder), readBufferSize), slot.socket)
 	if err := startReplication(frontend, slot); err != nil {
 		return err
 	}
-
-	f.logger.Info("change feed started", "slot", slot.name, "timeline", slot.start.Timeline, "lsn", slot.start.LSN)
-	f.consumer.StartCoverage(slot.start)
-	f.setState(stream, nil)
-	f.metrics.streaming.Set(1)
+	// This also proves that markerConn leads to the same server, and that the stream starts at slot.start.
+	if err := stream.inspectSlot(ctx, markerConn); err != nil {
+		return err
+	}
+	// Coverage starts with the first message, so that no Sync waits while the server reads the retained WAL.
+	if _, err := markerConn.Exec(ctx, markerQuery); err != nil {
+		return fmt.Errorf("write a marker: %w", err)
+	}
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { cancel(f.recoverPanic(func() error { return stream.writeMarkers(ctx, markerConn) })) })
@@ -105,11 +109,22 @@ func (f *Feed) runStream(ctx context.Context) error {
 
 	cause := context.Cause(ctx)
 	f.setState(nil, cause)
-	f.metrics.streaming.Set(0)
-	f.metrics.gaps.Inc()
-	f.consumer.EndCoverage(cause)
+	if stream.hasCoverage {
+		f.metrics.streaming.Set(0)
+		f.metrics.gaps.Inc()
+		f.consumer.EndCoverage(cause)
+	}
 	goroutines.Wait()
 	return cause
+}
+
+func (s *stream) startCoverage() {
+	s.hasCoverage = true
+	s.feed.failedReuseCount = 0
+	s.feed.logger.Info("change feed started", "slot", s.name, "timeline", s.start.Timeline, "lsn", s.start.LSN)
+	s.feed.consumer.StartCoverage(s.start)
+	s.feed.setState(s, nil)
+	s.feed.metrics.streaming.Set(1)
 }
 
 // recoverPanic logs a panic in task and returns it as an error. That ends the
@@ -147,6 +162,9 @@ func (s *stream) receiveMessages(frontend *pgproto3.Frontend, decoder *decoder) 
 		}
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
+			if !s.hasCoverage && bytes.HasPrefix(message.Data, []byte{pglogrepl.XLogDataByteID}) {
+				s.startCoverage()
+			}
 			completeLSN, err := decoder.decodeCopyData(message.Data)
 			if err != nil {
 				return err

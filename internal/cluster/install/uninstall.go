@@ -56,7 +56,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		if err := executeWithLockRetry(ctx, connection, ownTables, dropPublicationsSQL); err != nil {
 			return fmt.Errorf("drop the publications: %w", err)
 		}
-		return dropLogins(ctx, connection)
+		return errors.Join(dropLogins(ctx, connection), DropFeedSlots(ctx, connection, FeedSlotPrefix))
 	case isVersionError && versionError.Installed == 0: // A dump of the schema has no rows.
 	case err != nil:
 		return err
@@ -104,7 +104,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := executeWithLockRetry(ctx, connection, ownTables, strings.Join(statements, "; ")); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
-	return dropLogins(ctx, connection)
+	return errors.Join(dropLogins(ctx, connection), DropFeedSlots(ctx, connection, FeedSlotPrefix))
 }
 
 func checkUnused(ctx context.Context, connection *pgx.Conn) error {

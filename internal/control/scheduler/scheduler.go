@@ -78,7 +78,10 @@ func New(options Options) *Scheduler {
 	scheduler := &Scheduler{Options: options, serverID: rand.Text(), metrics: newMetrics(options.Registerer)}
 	options.Store.OnVerdict = func(outcome string) { scheduler.metrics.verdicts.WithLabelValues(outcome).Inc() }
 	scheduler.index = seal.NewIndex(seal.Options{})
-	scheduler.feed = changefeed.New(options.Pool, scheduler.index, changefeed.Config{ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10}, options.Logger, options.Registerer)
+	scheduler.feed = changefeed.New(options.Pool, scheduler.index, changefeed.Config{
+		ReceiveBufferBytes: options.Config.FeedBufferKilobytes << 10,
+		IsLeader:           func(ctx context.Context) (bool, error) { return options.Store.IsLeader(ctx, scheduler.serverID) },
+	}, options.Logger, options.Registerer)
 	scheduler.index.SetFeed(scheduler.feed)
 	scheduler.load = primaryload.NewMonitor(options.Pool, primaryload.Limits{
 		MaxReplicationLag: options.Config.MaxReplicationLag.Duration(), MaxSchedulingDelay: options.Config.MaxSchedulingDelay.Duration(),

@@ -129,6 +129,12 @@ func (s *Store) TerminateLandingSessions(ctx context.Context, serverID string) e
 	return err
 }
 
+// IsLeader reports whether serverID is the leader.
+func (s *Store) IsLeader(ctx context.Context, serverID string) (isLeader bool, err error) {
+	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.leader WHERE server_id = $1)`, serverID).Scan(&isLeader)
+	return isLeader, err
+}
+
 // RemoveServer hands a server's leadership and leases to the others at once.
 func (s *Store) RemoveServer(ctx context.Context, serverID string) error {
 	batch := newWrite()

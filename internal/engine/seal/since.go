@@ -71,7 +71,7 @@ func (x *Index) GetPresent(ctx context.Context, querier catalog.Querier) (Since,
 	isSettled := current != nil && current.isSettled
 	x.mutex.Unlock()
 	if current == nil {
-		return Since{}, changefeed.ErrNotStreaming
+		return Since{}, x.describeMissingCoverage(ctx)
 	}
 	if !isSettled {
 		if err := WaitForCommitsInProgress(ctx, querier); err != nil {
@@ -90,6 +90,19 @@ func (x *Index) GetPresent(ctx context.Context, querier catalog.Querier) (Since,
 	return since, nil
 }
 
+// describeMissingCoverage returns [changefeed.ErrNotStreaming] with the feed's cause.
+func (x *Index) describeMissingCoverage(ctx context.Context) error {
+	x.mutex.Lock()
+	feed := x.feed
+	x.mutex.Unlock()
+	if feed != nil {
+		if _, err := feed.Sync(ctx); errors.Is(err, changefeed.ErrNotStreaming) {
+			return err
+		}
+	}
+	return changefeed.ErrNotStreaming
+}
+
 const (
 	settleTimeout      = time.Second
 	settlePollInterval = 2 * time.Millisecond
@@ -102,15 +115,28 @@ var ErrCommitInProgress = errors.New("a transaction has been waiting to finish i
 // WaitForCommitsInProgress waits for the current holders of the gate. A commit
 // that precedes the coverage is in neither the feed nor, while it waits for a
 // standby, a snapshot. It holds the gate until it is visible.
+//
+// A prepared transaction holds the gate long before its commit. So this waits instead for each
+// session that can be running COMMIT PREPARED, which has no transaction ID and locks no relation.
 func WaitForCommitsInProgress(ctx context.Context, querier catalog.Querier) error {
 	const holdersQuery = `
-		SELECT ARRAY(SELECT virtualtransaction FROM pg_locks
+		WITH locks AS MATERIALIZED (TABLE pg_locks),
+		holders AS (
+		  SELECT virtualtransaction, pid FROM locks
 		  WHERE relation = 'pgland.gate'::regclass AND granted AND mode IN ('RowShareLock', 'ExclusiveLock')
-		    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-		    AND pid IS DISTINCT FROM pg_backend_pid() AND ($1::text[] IS NULL OR virtualtransaction = ANY ($1)))`
+		    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+		committers AS (
+		  TABLE holders
+		  UNION ALL
+		  SELECT virtualtransaction, pid FROM locks JOIN pg_stat_activity USING (pid)
+		  WHERE EXISTS (SELECT FROM holders WHERE pid IS NULL) AND datname = current_database()
+		    AND coalesce(backend_type = 'client backend' AND NOT starts_with(state, 'idle'), true)
+		  GROUP BY 1, 2 HAVING NOT bool_or(locktype IN ('relation', 'transactionid')))
+		SELECT pg_stat_clear_snapshot(), ARRAY(SELECT virtualtransaction FROM committers
+		  WHERE pid <> pg_backend_pid() AND ($1::text[] IS NULL OR virtualtransaction = ANY ($1))), pg_stat_clear_snapshot()`
 	var holders []string
 	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline); time.Sleep(settlePollInterval) {
-		if err := querier.QueryRow(ctx, holdersQuery, holders).Scan(&holders); err != nil {
+		if err := querier.QueryRow(ctx, holdersQuery, holders).Scan(nil, &holders, nil); err != nil {
 			return fmt.Errorf("list the committing transactions: %w", err)
 		}
 		if len(holders) == 0 {
