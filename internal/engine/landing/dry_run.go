@@ -122,8 +122,8 @@ func (a *attempt) warmSession(ctx context.Context) error {
 // runDryRun runs parts with no fence, and rolls them back. It also finds the rows that
 // they lock now. An SQL error counts only inside the fence.
 func (a *attempt) runDryRun(ctx context.Context, parts []execution.Part) error {
-	if a.request.Evidence.Footprint.DefinesSettings {
-		return nil // The real execution could see that the settings exist.
+	if a.request.Evidence.Footprint.DefinesSettings || a.request.Evidence.Footprint.ReadsRowLocks() {
+		return nil // A rollback leaves custom settings defined, and the xmax of locked rows set.
 	}
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.guard.SetActivity("preparing a dry run")

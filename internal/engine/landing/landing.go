@@ -146,7 +146,7 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	l.program = program
 	l.heat = &heatMap{}
 	l.loadExpiresAt = time.Time{}
-	if l.keepsOrder {
+	if l.keepsOrder || evidence.Footprint.ReadsRowLocks() {
 		l.rowLocks = nil
 		l.updatedKeys = nil
 		l.needsGate = true

@@ -28,6 +28,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	if conflict != nil {
 		a.analyzeConflictClause(conflict, target, values, env)
 	}
+	env.site.addUpsertTests(statement)
 	return a.analyzeReturning(statement.ReturningList, target, isNeverUnchanged, env)
 }
 

@@ -17,7 +17,11 @@ var transactionIDColumns = []string{"xmin", "xmax"}
 func (s *site) addTransactionIDRead(node any) {
 	reference, _ := node.(*pg.ColumnRef)
 	indirection, _ := node.(*pg.A_Indirection)
-	if containsAny(syntax.GetNames(slices.Concat(reference.GetFields(), indirection.GetIndirection())), transactionIDColumns) {
+	names := syntax.GetNames(slices.Concat(reference.GetFields(), indirection.GetIndirection()))
+	if slices.Contains(names, "xmax") && !slices.Contains(s.upsertTests, reference) {
+		s.sessionUse.ReadsRowLocks = true
+	}
+	if containsAny(names, transactionIDColumns) {
 		s.sessionUse.ReadsTransactionID = true
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // site is a piece of code that is analyzed once: a statement or query of the
@@ -32,6 +34,8 @@ type site struct {
 	untrackedKinds []UntrackedKind
 	sessionUse     SessionUse
 	readsCurrval   bool
+	// upsertTests lists the references to xmax that addUpsertTests has found.
+	upsertTests []*pg.ColumnRef
 	// inlinesNestedCode is true if the plan of the site's own statement can have a nested access.
 	inlinesNestedCode bool
 	hasImplicitAccess bool

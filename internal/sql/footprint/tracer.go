@@ -121,6 +121,7 @@ func (a *Analysis) Finish(ctx context.Context, session Session, observedTables [
 			return nil, fmt.Errorf("analyze the trace: %w", err)
 		}
 		a.addObservation(result, observed)
+		result.addTracedRowLockReads(a.tracer.recorder.Trace.Queries)
 		untrackedKinds = observed.untrackedKinds
 	}
 	if !a.IsOpaque() {

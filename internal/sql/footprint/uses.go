@@ -53,6 +53,8 @@ type SessionUse struct {
 	ReadsClock bool `json:"reads_clock,omitempty"`
 	// ReadsTransactionID is true for a use of the system column xmin or xmax.
 	ReadsTransactionID bool `json:"reads_transaction_id,omitempty"`
+	// ReadsRowLocks is true for a use of xmax that is no upsert test: see row_lock_reads.go.
+	ReadsRowLocks bool `json:"reads_row_locks,omitempty"`
 	// TakesExplicitLock is true for a locking clause such as FOR UPDATE, an advisory lock, or LOCK in stored code.
 	// TakesOwnLock omits the functions and triggers that the file invokes.
 	TakesExplicitLock bool `json:"takes_explicit_lock,omitempty"`
@@ -176,6 +178,7 @@ func (u *SessionUse) Add(other SessionUse) {
 	u.ReadsStatementTime = u.ReadsStatementTime || other.ReadsStatementTime
 	u.ReadsClock = u.ReadsClock || other.ReadsClock
 	u.ReadsTransactionID = u.ReadsTransactionID || other.ReadsTransactionID
+	u.ReadsRowLocks = u.ReadsRowLocks || other.ReadsRowLocks
 	u.TakesExplicitLock = u.TakesExplicitLock || other.TakesExplicitLock
 	u.TakesOwnLock = u.TakesOwnLock || other.TakesOwnLock
 }

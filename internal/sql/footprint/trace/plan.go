@@ -153,6 +153,7 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		}
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
+	reader.query.ContainsXmax = strings.Contains(text, "xmax")
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
 	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""
