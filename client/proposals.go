@@ -25,6 +25,10 @@ type Submission struct {
 	Land bool
 	// AfterID, if set, is a proposal on top of which this one is rehearsed, and after which it lands.
 	AfterID string
+	// ChangeKey, if set, makes the proposal the newest revision of that change. At most one revision lands.
+	ChangeKey string
+	// TicketURL, if set, is shown with the proposal.
+	TicketURL string
 	// IdempotencyKey makes repeated submissions by one principal return the same
 	// proposal. If it is empty, each call generates a new one.
 	IdempotencyKey string
@@ -43,6 +47,12 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*model.Prop
 	if submission.AfterID != "" {
 		query.Set("after", submission.AfterID)
 	}
+	if submission.ChangeKey != "" {
+		query.Set("change", submission.ChangeKey)
+	}
+	if submission.TicketURL != "" {
+		query.Set("ticket", submission.TicketURL)
+	}
 	proposal, err := call[model.Proposal](ctx, c, request{
 		method: http.MethodPost,
 		path:   proposalsPath,
@@ -55,6 +65,11 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*model.Prop
 			failure.IdempotencyKey = key
 		}
 	})
+}
+
+// GetRevisionDiff compares the file of a revision with that of the previous one.
+func (c *Client) GetRevisionDiff(ctx context.Context, id string) (*model.RevisionDiff, error) {
+	return callOnProposal[model.RevisionDiff](ctx, c, id, request{method: http.MethodGet, path: "/diff"})
 }
 
 // GetProposal returns the current record of a proposal.
@@ -113,6 +128,8 @@ type ListOptions struct {
 	Table string
 	// SeriesID selects the parts of a series. No other list has parts.
 	SeriesID string
+	// ChangeKey selects the revisions of a change.
+	ChangeKey string
 	// Limit is the page size. Zero means the server's default.
 	Limit int
 	// Cursor is the NextCursor of the previous page.
@@ -126,6 +143,7 @@ func (c *Client) ListProposals(ctx context.Context, options ListOptions) (*model
 	query.Set("submitter", options.Submitter)
 	query.Set("table", options.Table)
 	query.Set("series", options.SeriesID)
+	query.Set("change", options.ChangeKey)
 	query.Set("cursor", options.Cursor)
 	// A server of an earlier release rejects a parameter that it does not know, even an empty one.
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })

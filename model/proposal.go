@@ -69,6 +69,9 @@ type Proposal struct {
 	RevertsID string `json:"reverts_id,omitempty"`
 	// RevertedByID is the landed proposal that has undone this one. Version does not change with it.
 	RevertedByID string `json:"reverted_by_id,omitempty"`
+	// Revision is nil if the proposal was submitted without a change key.
+	Revision  *Revision `json:"revision,omitempty"`
+	TicketURL string    `json:"ticket_url,omitempty"`
 	// Series is set if Strategy is StrategySeries, and Part for each of its parts.
 	Series *Series `json:"series,omitempty"`
 	Part   *Part   `json:"part,omitempty"`
@@ -84,6 +87,8 @@ type Proposal struct {
 	ValuesRemoved bool `json:"values_removed,omitempty"`
 	// Paused is true while a principal has suspended the landing.
 	Paused bool `json:"paused,omitempty"`
+	// Duplicates, in an open proposal, has the newest others with the same file that are open or have landed.
+	Duplicates []Duplicate `json:"duplicates,omitempty"`
 
 	Source string `json:"source,omitempty"`
 	// DataLines has the long runs of COPY data in Source. Only the operation get-proposal sets it.

@@ -25,6 +25,8 @@ const (
 	ReasonPredecessorRefused Reason = "predecessor_refused"
 	// ReasonAlreadyReverted means that another proposal has undone the proposal Proposal.RevertsID.
 	ReasonAlreadyReverted Reason = "already_reverted"
+	// ReasonSuperseded means that the proposal Revision.NextID has replaced this one.
+	ReasonSuperseded Reason = "superseded"
 	// ReasonInternalError means that pgland or a branch failed repeatedly. The same file may land later.
 	ReasonInternalError Reason = "internal_error"
 )

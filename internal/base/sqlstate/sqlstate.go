@@ -24,6 +24,10 @@ const (
 	StaleRead        = "PL010"
 	StaleCopy        = "PL020"
 	RangeConflict    = "PL021"
+
+	RevisionLanded      = "PL040"
+	RevisionForbidden   = "PL041"
+	RevisionUnconfirmed = "PL042"
 )
 
 var transientPrefixes = []string{

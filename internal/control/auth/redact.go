@@ -10,18 +10,24 @@ const redactedMessage = "the details are visible only to members of the proposal
 
 // FilterProposal returns proposal if the principal may access it, and otherwise
 // a copy without SQL, rows, keys, payloads and error details.
-//
-// The copy is built from a list of the public fields, so a field that is added to
-// the model stays hidden until it is listed here.
 func (p *Principal) FilterProposal(proposal *model.Proposal) *model.Proposal {
 	if p.CanAccess(proposal.Role) {
 		return proposal
 	}
+	return RedactProposal(proposal)
+}
+
+// RedactProposal returns a copy of proposal without SQL, rows, payloads and error details.
+//
+// The copy is built from a list of the public fields, so a field that is added to
+// the model stays hidden until it is listed here.
+func RedactProposal(proposal *model.Proposal) *model.Proposal {
 	redacted := &model.Proposal{
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Reason: proposal.Reason, Strategy: proposal.Strategy,
 		Version: proposal.Version, Submitter: proposal.Submitter, Role: proposal.Role, LandRequested: proposal.LandRequested,
 		SubmittedAt: proposal.SubmittedAt, Deadline: proposal.Deadline, Approval: proposal.Approval, Redacted: true,
 		AfterID: proposal.AfterID, Part: proposal.Part, RevertsID: proposal.RevertsID, RevertedByID: proposal.RevertedByID,
+		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates,
 	}
 	if proposal.Series != nil {
 		redacted.Series = &model.Series{LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}

@@ -26,6 +26,8 @@ type ProposalFilter struct {
 	Table string
 	// SeriesID selects the parts of one series. Without it, no part is listed.
 	SeriesID string
+	// ChangeKey selects the revisions of one change.
+	ChangeKey string
 	// IsByVerdict lists only finished proposals, in the order of their verdicts.
 	IsByVerdict bool
 	Cursor      string
@@ -33,7 +35,7 @@ type ProposalFilter struct {
 }
 
 // searchCondition matches the table name in $6 as it is, and in each schema with or without its quotes.
-const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END
+const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END AND ($8 = '' OR change_key = $8)
 	AND ($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
 	AND ($6 = '' OR id = ANY (ARRAY(
 	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
@@ -76,7 +78,7 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		source = byVerdictQuery
 	}
 	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`,
-		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID)
+		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID, filter.ChangeKey)
 	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
 		err = row.scanProposal(cipher, source, &row.position)
 		return row, err

@@ -30,7 +30,8 @@ const (
 		p.after_id IS NOT NULL AND p.state IN ('queued', 'rehearsed') AND NOT pgland.is_unblocked(p.after_id, NULL),
 		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,
 		CASE WHEN p.series_id IS NOT NULL THEN jsonb_build_object('series_id', p.series_id, 'number', p.part_number) END, coalesce(p.reverts_id, ''),
-		coalesce((SELECT id FROM pgland.proposals undo JOIN pgland.verdicts ON proposal_id = id WHERE reverts_id = p.id AND undo.state = 'landed' AND confirmed), '')`
+		coalesce((SELECT id FROM pgland.proposals undo JOIN pgland.verdicts ON proposal_id = id WHERE reverts_id = p.id AND undo.state = 'landed' AND confirmed), ''),
+		pgland.describe_revision(p.change_key, p.revision_number), p.ticket_url`
 	summaryJoins = ` LEFT JOIN pgland.verdicts v ON v.proposal_id = p.id
 		LEFT JOIN pgland.rehearsals r ON r.proposal_id = p.id AND r.number = 1 `
 )
@@ -49,7 +50,7 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
-		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID,
+		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID, &p.Revision, &p.TicketURL,
 	}, extraColumns...)...)
 	switch {
 	case p.hasUnconfirmedVerdict && p.LandRequested:
@@ -128,11 +129,11 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		  CASE WHEN v.confirmed THEN jsonb_build_object(
 		    'decided_at', v.decided_at, 'executed_at', v.executed_at,
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END,
-		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, '')
+		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, ''), `+duplicatesColumn+`
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
 		&row.DriftMaxCount, &row.ValuesRemoved, &row.Paused,
 		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
-		&landedRange)
+		&landedRange, &row.Duplicates)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return proposalRow{}, ErrNotFound
 	}

@@ -43,6 +43,11 @@ type Submission struct {
 	AfterID string
 	// RevertsID, unless it is empty, is the landed proposal that the file undoes.
 	RevertsID string
+	// ChangeKey, unless it is empty, makes the proposal the newest revision of that change.
+	ChangeKey string
+	// CanCancel allows the proposal to replace an open revision of another submitter.
+	CanCancel bool
+	TicketURL string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
@@ -63,6 +68,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		return model.Proposal{}, err
 	}
 	sourceHash := computeSourceHash(submission.Source)
+	newID := newProposalID()
 	var id string
 	var isSame, isLandRequested, isReverted, isSubmitterAtLimit bool
 	batch := newWrite()
@@ -76,22 +82,23 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
 		  AND NOT EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $17 AND state = 'landed')
 		ON CONFLICT (submitter, idempotency_key) DO NOTHING`,
-		newProposalID(), submission.Submitter, submission.IdempotencyKey, submission.Role,
+		newID, submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
 		submission.RevertsID, submission.MaxOpenPerSubmitter)
+	queueReferences(batch, newID, submission)
 	batch.Queue(`
-		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5), false),
+		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5 AND coalesce(change_key, '') = $8), false),
 		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed'),
 		  count(*) = 0 AND $7 > 0 AND (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND submitter = $1) >= $7
 		FROM pgland.proposals WHERE submitter = $1 AND idempotency_key = $2`,
-		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID, submission.RevertsID, submission.MaxOpenPerSubmitter,
+		submission.Submitter, submission.IdempotencyKey, sourceHash, submission.Role, submission.AfterID, submission.RevertsID, submission.MaxOpenPerSubmitter, submission.ChangeKey,
 	).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&id, &isSame, &isLandRequested, &isReverted, &isSubmitterAtLimit)
 	})
 	switch err := s.sendDurableWrite(ctx, batch, SignalRehearsalWork); {
 	case err != nil:
-		return model.Proposal{}, fmt.Errorf("store the proposal: %w", err)
+		return model.Proposal{}, fmt.Errorf("store the proposal: %w", convertRevisionError(err))
 	case id == "" && isReverted:
 		return model.Proposal{}, ErrAlreadyReverted
 	case id == "" && isSubmitterAtLimit:
@@ -100,7 +107,14 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		return model.Proposal{}, ErrTooManyOpen
 	case !isSame:
 		return model.Proposal{}, ErrIdempotencyConflict
-	case submission.Land && !isLandRequested:
+	}
+	if submission.ChangeKey != "" {
+		_, err = s.confirmRecords(ctx, false, `proposal_id IN (SELECT id FROM pgland.proposals WHERE change_key = $1)`, `false`, submission.ChangeKey)
+		if err != nil {
+			return model.Proposal{}, errors.Join(ErrUnconfirmed, err)
+		}
+	}
+	if submission.Land && !isLandRequested {
 		return s.RequestLanding(ctx, id, submission.Submitter)
 	}
 	return s.GetProposal(ctx, id)

@@ -106,15 +106,16 @@ func convertError(err error) *problemError {
 		return problem
 	}
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
-		if fileError.IsTooLarge {
-			return newProblem(model.ErrorFileTooLarge, "%s", fileError.Message)
+		problem := fileError.ToProblem()
+		problem.Status = statusByCode[problem.Code]
+		return &problemError{problem}
+	}
+	if revisionError, ok := errors.AsType[*store.RevisionError](err); ok {
+		code := model.ErrorInvalidState
+		if revisionError.IsForbidden {
+			code = model.ErrorForbidden
 		}
-		problem := newProblem(model.ErrorInvalidFile, "%s", fileError.Message)
-		problem.Line = fileError.Line
-		for _, other := range fileError.Others {
-			problem.OtherErrors = append(problem.OtherErrors, model.LineMessage{Line: other.Line, Message: other.Message})
-		}
-		return problem
+		return newProblem(code, "%v", revisionError).setHint(revisionError.Hint)
 	}
 	if tokenError, ok := errors.AsType[*auth.TokenError](err); ok {
 		return newProblem(model.ErrorUnauthenticated, "%v", tokenError).setHint(tokenHint)

@@ -37,6 +37,7 @@ type listProposalsInput struct {
 	Submitter string        `query:"submitter" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200"`
 	Table     string        `query:"table" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A table that the rehearsal wrote."`
 	SeriesID  string        `query:"series" pattern:"^[a-z0-9]*$" patternDescription:"a proposal ID" maxLength:"200" doc:"Lists the parts of this series. No other list has parts."`
+	ChangeKey string        `query:"change" pattern:"^[!-~]*$" patternDescription:"printable ASCII without spaces" maxLength:"200" doc:"Lists the revisions of this change."`
 	Order     string        `query:"order" enum:"submission,verdict" default:"submission" doc:"With verdict, the list has only finished proposals."`
 	Limit     int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
 	Cursor    string        `query:"cursor" doc:"The next_cursor of the previous page."`
@@ -45,6 +46,7 @@ type listProposalsInput struct {
 func (a *API) addProposalOperations() {
 	a.addSubmitOperation()
 	a.addPauseOperations()
+	a.addDiffOperation()
 	addOperation(a, huma.Operation{
 		OperationID: "list-proposals", Method: http.MethodGet, Path: "/v1/proposals", Summary: "List proposals, newest first",
 	}, listProposals)
@@ -70,7 +72,7 @@ func (a *API) addProposalOperations() {
 func listProposals(ctx context.Context, current *call, input *listProposalsInput) (*model.ProposalPage, error) {
 	page, err := current.Store.ListProposals(ctx, store.ProposalFilter{
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Limit: input.Limit, Cursor: input.Cursor,
-		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID,
+		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID, ChangeKey: input.ChangeKey,
 	})
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ type submitInput struct {
 	Land           bool     `query:"land" doc:"Land the proposal as soon as its rehearsal passes."`
 	Variables      []string `query:"set,explode" doc:"A psql variable, as NAME=VALUE. Repeat it for more."`
 	AfterID        string   `query:"after" doc:"The ID of a proposal. This one is rehearsed on top of it, lands only after it, and is refused if it is."`
+	ChangeKey      string   `query:"change" maxLength:"200" pattern:"^[!-~]*$" patternDescription:"printable ASCII without spaces" doc:"Makes the proposal the newest revision of this change, and refuses the open one. At most one revision lands."`
+	TicketURL      string   `query:"ticket" maxLength:"2000" pattern:"^https?://[!-~]+$" patternDescription:"an HTTP or HTTPS URL in ASCII" doc:"A link that is shown with the proposal."`
 
 	mediaType string
 	content   []byte
@@ -91,7 +93,8 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
-		RevertsID: file.RevertsID, MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal,
+		RevertsID: file.RevertsID, ChangeKey: input.ChangeKey, CanCancel: current.principal.HasScope(auth.ScopeCancel), TicketURL: input.TicketURL,
+		MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal,
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:
@@ -108,7 +111,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	case errors.Is(err, store.ErrInvalidPredecessor):
 		return nil, newProblem(model.ErrorInvalidRequest, "%v", err)
 	case errors.Is(err, store.ErrIdempotencyConflict):
-		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role or predecessor", input.IdempotencyKey).
+		return nil, newProblem(model.ErrorIdempotencyConflict, "idempotency key %q was used for another file, role, change or predecessor", input.IdempotencyKey).
 			setHint("Use a new key for a new submission.")
 	}
 	return current.filterProposal(ctx, stored, err)

@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 // addCommands registers every top-level command.
 func addCommands(root *cobra.Command) {
 	root.AddCommand(
-		newSubmitCommand(), newLandCommand(), newRunCommand(),
+		newSubmitCommand(), newLandCommand(), newRunCommand(), newLintCommand(), newDiffCommand(),
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
 		newRowsCommand(), newUndoCommand(), newForgetCommand(),
 		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(), newDeclareCommand(),

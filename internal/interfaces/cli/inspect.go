@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -11,24 +10,6 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-func newShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show ID", Short: "Print the report of a proposal"}
-	showSource := command.Flags().Bool("source", false, "print the proposal file before the report")
-	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
-		proposal, err := api.GetProposal(command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		return printResult(command, proposal, func(output io.Writer) {
-			if *showSource && proposal.Source != "" {
-				const prefix = "| "
-				fmt.Fprint(output, prefix, report.EscapeLines(proposal.Source, prefix), "\n\n")
-			}
-			report.WriteProposal(output, proposal)
-		})
-	})
-}
-
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List proposals, newest first"}
 	var options client.ListOptions
@@ -37,6 +18,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Submitter, "submitter", "", "list only this principal's proposals")
 	command.Flags().StringVar(&options.Table, "table", "", "list only proposals whose rehearsal wrote this table")
 	command.Flags().StringVar(&options.SeriesID, "series", "", "list the parts of the series with this ID")
+	command.Flags().StringVar(&options.ChangeKey, "change", "", "list the revisions of the change with this key")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "page size, at most 1000 (default 50)")
 	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue after the page that printed this cursor")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {

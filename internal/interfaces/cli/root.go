@@ -127,6 +127,7 @@ func checkArgumentCount(command *cobra.Command, arguments []string) error {
 var nonEmptyFlags = map[string]string{
 	"after":           "the ID of a proposal",
 	"approval":        "required or off",
+	"change":          "1 to 200 characters",
 	"idempotency-key": "1 to 200 characters",
 	"review-hash":     "the hash of the reviewed proposal",
 	"rules":           "the path of a TOML file",

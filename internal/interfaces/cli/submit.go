@@ -14,6 +14,8 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+const setFlagUsage = "psql variable as NAME=VALUE; repeat it for more"
+
 // submitFunc is [client.Client.Rehearse] or [client.Client.Run].
 type submitFunc func(*client.Client, context.Context, client.Submission, client.ProgressFunc) (*model.Proposal, error)
 
@@ -36,13 +38,15 @@ func newRunCommand() *cobra.Command {
 func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
 	idempotencyKey := command.Flags().String("idempotency-key", "", "repeating the command with the same key and file returns the same proposal (default: a new key)")
 	afterID := command.Flags().String("after", "", "rehearse on top of the proposal with this ID, and land only after it")
-	assignments := command.Flags().StringArray("set", nil, "psql variable as NAME=VALUE; repeat it for more")
+	assignments := command.Flags().StringArray("set", nil, setFlagUsage)
+	changeKey := command.Flags().String("change", "", "make the proposal the newest revision of the change with this key; at most one revision lands")
+	ticketURL := command.Flags().String("ticket", "", "URL of the ticket or pull request")
 	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		source, err := loadSource(arguments[0], command.InOrStdin(), *assignments)
 		if err != nil {
 			return err
 		}
-		submission := client.Submission{Source: source.script.Text, IdempotencyKey: *idempotencyKey, AfterID: *afterID}
+		submission := client.Submission{Source: source.script.Text, IdempotencyKey: *idempotencyKey, AfterID: *afterID, ChangeKey: *changeKey, TicketURL: *ticketURL}
 		proposal, err := submit(api, command.Context(), submission, newProgressPrinter(command.ErrOrStderr()))
 		if failure, ok := errors.AsType[*client.Error](err); ok {
 			source.locateErrors(&failure.Problem, !isJSONOutput(command))

@@ -31,6 +31,8 @@ type submitInput struct {
 	draftInput
 	Variables      []string `json:"variables,omitempty" jsonschema:"psql variables for source, each as NAME=VALUE."`
 	AfterID        string   `json:"after,omitempty" jsonschema:"The ID of a proposal. This one is rehearsed on top of it, lands only after it, and is refused if it is."`
+	ChangeKey      string   `json:"change,omitempty" jsonschema:"Use one key for all revisions of a change. The open revision is refused, and at most one lands."`
+	TicketURL      string   `json:"ticket,omitempty" jsonschema:"The URL of the ticket."`
 	IdempotencyKey string   `json:"idempotency_key,omitempty" jsonschema:"Repeating a call with the same key and file returns the same proposal. A corrected file needs a new key."`
 	waitInput
 }
@@ -45,6 +47,7 @@ type listInput struct {
 	Submitter string        `json:"submitter,omitempty"`
 	Table     string        `json:"table,omitempty" jsonschema:"A table that the proposal writes."`
 	SeriesID  string        `json:"series,omitempty" jsonschema:"List the parts of the series with this ID."`
+	ChangeKey string        `json:"change,omitempty" jsonschema:"List the revisions of this change."`
 	Cursor    string        `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
 }
 
@@ -112,7 +115,9 @@ func (s *Server) submitProposal(ctx context.Context, input submitInput) (*propos
 		return nil, newToolError(model.ErrorInvalidRequest, "title, omit and literal apply only with branch", "Write the title in source: -- pgland:title TEXT")
 	}
 	idempotencyKey := cmp.Or(input.IdempotencyKey, rand.Text())
-	proposal, err := s.api.Submit(ctx, client.Submission{Source: source, Variables: input.Variables, IdempotencyKey: idempotencyKey, AfterID: input.AfterID})
+	proposal, err := s.api.Submit(ctx, client.Submission{
+		Source: source, Variables: input.Variables, IdempotencyKey: idempotencyKey, AfterID: input.AfterID, ChangeKey: input.ChangeKey, TicketURL: input.TicketURL,
+	})
 	if err != nil {
 		failure := describeError(err)
 		failure.SourceLine = getSourceLine(source, failure.Line)
@@ -135,6 +140,7 @@ func markOutcomeUnknown(err error, idempotencyKey string) error {
 func (s *Server) listProposals(ctx context.Context, input listInput) (*model.ProposalPage, error) {
 	return s.api.ListProposals(ctx, client.ListOptions{
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, SeriesID: input.SeriesID, Cursor: input.Cursor, Limit: listPageSize,
+		ChangeKey: input.ChangeKey,
 	})
 }
 

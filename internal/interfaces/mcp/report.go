@@ -10,18 +10,21 @@ import (
 
 // proposalReport is a proposal without its file and its history.
 type proposalReport struct {
-	ID            string          `json:"id"`
-	Title         string          `json:"title"`
-	State         model.State     `json:"state"`
-	Strategy      model.Strategy  `json:"strategy,omitempty"`
-	Progress      string          `json:"progress,omitempty"`
-	LandRequested bool            `json:"land_requested"`
-	Approval      *model.Approval `json:"approval,omitempty"`
-	Refusal       *refusal        `json:"refusal,omitempty"`
-	Paused        bool            `json:"paused,omitempty"`
-	AfterID       string          `json:"after_id,omitempty"`
-	Series        *model.Series   `json:"series,omitempty"`
-	Part          *model.Part     `json:"part,omitempty"`
+	ID            string            `json:"id"`
+	Title         string            `json:"title"`
+	State         model.State       `json:"state"`
+	Strategy      model.Strategy    `json:"strategy,omitempty"`
+	Progress      string            `json:"progress,omitempty"`
+	LandRequested bool              `json:"land_requested"`
+	Approval      *model.Approval   `json:"approval,omitempty"`
+	Refusal       *refusal          `json:"refusal,omitempty"`
+	Paused        bool              `json:"paused,omitempty"`
+	AfterID       string            `json:"after_id,omitempty"`
+	Series        *model.Series     `json:"series,omitempty"`
+	Part          *model.Part       `json:"part,omitempty"`
+	Revision      *model.Revision   `json:"revision,omitempty"`
+	TicketURL     string            `json:"ticket_url,omitempty"`
+	Duplicates    []model.Duplicate `json:"duplicates,omitempty"`
 	// Result is that of the landing if there is one, otherwise of the rehearsal.
 	Result *model.Result `json:"result,omitempty"`
 	// IsTruncated is true if Result lacks entries that the API has.
@@ -50,6 +53,7 @@ func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Strategy: proposal.Strategy, Progress: truncateText(proposal.Progress, maxValueLength),
 		LandRequested: proposal.LandRequested, Approval: proposal.Approval, IsRedacted: proposal.Redacted, NextStep: describeNextStep(proposal),
 		ValuesRemoved: proposal.ValuesRemoved, Paused: proposal.Paused, AfterID: proposal.AfterID, Series: proposal.Series, Part: proposal.Part,
+		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates,
 	}
 	var result *model.Result
 	if proposal.Rehearsal != nil {
@@ -112,10 +116,14 @@ func describeNextStep(proposal *model.Proposal) string {
 		return "A series is not atomic: the keys in series.landed_keys are committed. Exclude them if you submit the file again."
 	case proposal.Paused:
 		return "Call resume_proposal or cancel_proposal."
+	case proposal.Reason == model.ReasonSuperseded:
+		return "Continue with the proposal revision.next_id, which has replaced this one."
 	case proposal.Reason == model.ReasonCancelled:
 		return "None. Nothing was changed."
 	case proposal.State == model.StateRefused:
 		return "Nothing was changed. Follow refusal.hint, and call submit_proposal again."
+	case needsLandingRequest(proposal) && len(proposal.Duplicates) > 0:
+		return "The proposals in duplicates have the same file. Call land_proposal only if it must be applied again, otherwise cancel_proposal."
 	case needsLandingRequest(proposal):
 		return "Check that the result is what you intend, then call land_proposal or cancel_proposal."
 	case proposal.NeedsApproval():

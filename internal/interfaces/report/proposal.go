@@ -48,6 +48,7 @@ func WriteProposal(output io.Writer, proposal *model.Proposal) {
 		writePlan(output, proposal.Rehearsal.Plan)
 	}
 	writeAttempts(output, proposal.Attempts)
+	writeDuplicates(output, proposal.Duplicates)
 	fmt.Fprintln(output)
 	writeOutcome(output, proposal)
 }
@@ -74,6 +75,7 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 	}
 	fields = append(fields, listSeriesFields(proposal)...)
 	fields = append(fields, listUndoFields(proposal)...)
+	fields = append(fields, listReferenceFields(proposal)...)
 	fields = append(fields, listApprovalFields(proposal)...)
 	if !proposal.State.IsFinal() && !proposal.Deadline.IsZero() {
 		fields = append(fields, []string{"Expires", FormatTime(proposal.Deadline)})

@@ -26,6 +26,10 @@ BEGIN
     proposal := NEW.id;
     details := jsonb_build_object(
       'title', NEW.title, 'role', NEW.role_name, 'intent_hash', NEW.source_hash);
+  WHEN 'revision_added' THEN
+    actor := NEW.submitter;
+    proposal := NEW.id;
+    details := jsonb_build_object('change_key', NEW.change_key, 'number', NEW.revision_number);
   WHEN 'landing_requested' THEN
     actor := NEW.land_requested_by;
     proposal := NEW.id;
@@ -82,6 +86,8 @@ CREATE TRIGGER audit_insert_with_request AFTER INSERT ON pgland.proposals FOR EA
   WHEN (NEW.land_requested_by IS NOT NULL AND NEW.series_id IS NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
 CREATE TRIGGER audit_request AFTER UPDATE OF land_requested_by ON pgland.proposals FOR EACH ROW
   WHEN (OLD.land_requested_by IS DISTINCT FROM NEW.land_requested_by) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+CREATE TRIGGER audit_revision AFTER UPDATE OF change_key ON pgland.proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('revision_added');
 CREATE TRIGGER audit_removal AFTER UPDATE OF forgotten_by ON pgland.proposals FOR EACH ROW
   EXECUTE FUNCTION pgland.append_audit_event('forgotten');
 CREATE TRIGGER audit_insert AFTER INSERT ON pgland.paused_proposals FOR EACH ROW

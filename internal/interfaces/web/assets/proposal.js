@@ -6,6 +6,7 @@ import { createCard, createProposalLink, element, replaceContent, setPageTitle }
 import { createDeliveryTable } from "./effects.js";
 import { createStateBadge, createTime, describeApproval, formatDuration, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
+import { createDuplicatesBanner, listReferenceFacts, loadDiffCard } from "./revisions.js";
 import { createSeriesBanner, createSeriesCard, describeRefusedWrites } from "./series.js";
 import { createTimelineCard } from "./timeline.js";
 
@@ -62,6 +63,7 @@ function createFactsCard(proposal) {
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
+    ...listReferenceFacts(proposal),
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
     ["Undoes", proposal.reverts_id && createProposalLink(proposal.reverts_id)],
     ["Undone by", proposal.reverted_by_id && createProposalLink(proposal.reverted_by_id)],
@@ -85,10 +87,10 @@ function pollDeliveries(container, id, identity) {
 
 export async function showProposal(content, identity) {
   const path = `/v1${location.pathname}`;
-  const [heading, outcome, source, report, deliveries, sidebar] = [
-    element("div.heading"), element("div", { "aria-live": "polite" }), element("div"), element("div"), element("div"), element("aside"),
+  const [heading, outcome, diff, source, report, deliveries, sidebar] = [
+    element("div.heading"), element("div", { "aria-live": "polite" }), element("div"), element("div"), element("div"), element("div"), element("aside"),
   ];
-  replaceContent(content, heading, outcome, element("div.columns", element("div", source, report, deliveries), sidebar));
+  replaceContent(content, heading, outcome, element("div.columns", element("div", diff, source, report, deliveries), sidebar));
 
   let shown;
   await poll(minPollIntervalMilliseconds, async () => {
@@ -101,12 +103,15 @@ export async function showProposal(content, identity) {
     replaceContent(heading,
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
       element("div.actions", createActions(proposal, identity)));
-    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal), createRiskBanner(proposal));
+    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal), createDuplicatesBanner(proposal), createRiskBanner(proposal));
     if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }
     replaceContent(report, createSeriesCard(proposal), createRowsCard(proposal), createOverwritesCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
     replaceContent(sidebar, createFactsCard(proposal), createTimelineCard(proposal, events));
+    if (!shown) {
+      replaceContent(diff, await loadDiffCard(proposal));
+    }
     shown = proposal;
     return !hasVerdict(proposal);
   });
