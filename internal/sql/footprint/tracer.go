@@ -121,7 +121,7 @@ func (a *Analysis) Finish(ctx context.Context, session Session, observedTables [
 			return nil, fmt.Errorf("analyze the trace: %w", err)
 		}
 		a.addObservation(result, observed)
-		result.addTracedRowLockReads(a.tracer.recorder.Trace.Queries)
+		result.addTracedRowLockReads(a.tracer.recorder.Queries)
 		untrackedKinds = observed.untrackedKinds
 	}
 	if !a.IsOpaque() {
