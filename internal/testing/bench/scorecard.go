@@ -26,6 +26,11 @@ const (
 	partBackfill = "backfill"
 )
 
+// defaultHotRowRate is 70% of the writes per second that the hot row takes beside the
+// reports, on 32 cores without pgland. The other writes of the reference load are
+// sustained there, so they keep their rate. See journal/scorecard.md.
+const defaultHotRowRate = 2_300
+
 // Each group of parts runs on a new cluster, so that the bloat and the replay lag
 // which one leaves do not affect the next. partFailover is last in its group,
 // because the killed node stays down.
@@ -41,9 +46,11 @@ type Scorecard struct {
 	Parts []string `json:"parts"`
 	// Seed determines the datasets, the load and the proposals.
 	Seed uint64 `json:"seed"`
-	// Rate is in row writes per second. With LowersRate, the part "capacity" replaces
-	// a Rate that PostgreSQL does not sustain without pgland.
+	// Rate is in row writes per second, and includes HotRowRate. If that is 0, it is a
+	// twelfth of Rate, up to defaultHotRowRate. With LowersRate, the part "capacity"
+	// replaces rates that PostgreSQL does not sustain without pgland.
 	Rate       float64 `json:"rate"`
+	HotRowRate float64 `json:"hot_row_rate"`
 	LowersRate bool    `json:"lowers_rate"`
 	// IgnoresTimes checks no latency and no lock wait. Each part then needs a landing, or a refusal for contention.
 	IgnoresTimes bool `json:"ignores_times"`
@@ -69,7 +76,7 @@ type Scorecard struct {
 func NewScorecard() Scorecard {
 	return Scorecard{
 		Parts:               allParts,
-		Rate:                workload.ReferenceRate,
+		Rate:                workload.ReferenceRate - workload.ReferenceHotRowRate + defaultHotRowRate,
 		LowersRate:          true,
 		AccountCount:        200_000,
 		LargeRowCount:       2_000_000,
@@ -114,6 +121,8 @@ func (s Scorecard) validateOptions() error {
 		return fmt.Errorf("no part is selected: the parts are %s", strings.Join(allParts, ", "))
 	case !(s.Rate > 0):
 		return fmt.Errorf("the rate %v must be positive", s.Rate)
+	case !(s.HotRowRate >= 0 && s.HotRowRate < s.Rate):
+		return fmt.Errorf("the hot row rate %v must be at least 0 and below the rate %v, which includes it", s.HotRowRate, s.Rate)
 	case min(s.QuietDuration, s.Deadline, s.LargeDeadline) <= 0:
 		return fmt.Errorf("the quiet duration %s and the deadlines %s and %s must be positive", s.QuietDuration, s.Deadline, s.LargeDeadline)
 	}
@@ -149,7 +158,8 @@ func RunScorecard(ctx context.Context, useCluster ClusterProvider, scorecard Sco
 		return nil, err
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	report := &ScorecardReport{Scorecard: scorecard, Rate: scorecard.Rate, CPUCount: runtime.NumCPU()}
+	scorecard.HotRowRate = cmp.Or(scorecard.HotRowRate, min(scorecard.Rate*workload.ReferenceHotRowRate/workload.ReferenceRate, defaultHotRowRate))
+	report := &ScorecardReport{Scorecard: scorecard, Rate: scorecard.Rate, HotRowRate: scorecard.HotRowRate, CPUCount: runtime.NumCPU()}
 	startTime := time.Now()
 	dataset := workload.DatasetOptions{AccountCount: scorecard.AccountCount, Seed: int64(scorecard.Seed), Logger: options.Logger}
 	largeDataset := dataset
@@ -173,7 +183,7 @@ func RunScorecard(ctx context.Context, useCluster ClusterProvider, scorecard Sco
 			if err != nil {
 				return err
 			}
-			scenario := Scenario{AccountCount: group.request.Dataset.AccountCount, Rate: report.Rate, Seed: scorecard.Seed}
+			scenario := Scenario{AccountCount: group.request.Dataset.AccountCount, Rate: report.Rate, HotRowRate: report.HotRowRate, Seed: scorecard.Seed}
 			return group.run(&scorecardRunner{runner: runner{Options: options, target: target, scenario: scenario}, report: report, partNames: names}, ctx)
 		})
 		err = errors.Join(err, ctx.Err())

@@ -9,17 +9,13 @@ import (
 	"github.com/pgland/pgland/internal/testing/workload"
 )
 
-const (
-	// saturationFactor times Scorecard.Rate is offered to measure the highest throughput.
-	saturationFactor = 2
-	maxRateStepCount = 3
-)
+const maxRateStepCount = 3
 
 // Capacity is what customers achieve with pgland not installed.
 type Capacity struct {
 	// Steps has the load at each rate that was tried.
 	Steps []workload.LoadResult `json:"steps"`
-	// Saturated is the load at saturationFactor times Scorecard.Rate.
+	// Saturated is the load with the hot row at workload.ReferenceHotRowRate, which shows that row's capacity.
 	Saturated workload.LoadResult `json:"saturated"`
 }
 
@@ -32,7 +28,7 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 	}
 	var capacity Capacity
 	for range maxRateStepCount {
-		step, err := r.measureRate(ctx, r.report.Rate)
+		step, err := r.measureRate(ctx, r.report.Rate, r.report.HotRowRate)
 		if err != nil {
 			return err
 		}
@@ -40,9 +36,10 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 		if step.IsSustained() || !r.report.Scorecard.LowersRate {
 			break
 		}
-		r.report.Rate = step.GetFallbackRate()
+		r.report.Rate, r.report.HotRowRate = step.GetFallbackRates(r.report.HotRowRate)
 	}
-	capacity.Saturated, err = r.measureRate(ctx, saturationFactor*r.report.Scorecard.Rate)
+	ordinaryRate := r.report.Rate - r.report.HotRowRate
+	capacity.Saturated, err = r.measureRate(ctx, ordinaryRate+workload.ReferenceHotRowRate, workload.ReferenceHotRowRate)
 	if err != nil {
 		return err
 	}
@@ -50,9 +47,10 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 	return nil
 }
 
-// measureRate runs the reference load at rate for one quiet period.
-func (r *scorecardRunner) measureRate(ctx context.Context, rate float64) (workload.LoadResult, error) {
+// measureRate runs the reference load at rate, which includes hotRowRate, for one quiet period.
+func (r *scorecardRunner) measureRate(ctx context.Context, rate, hotRowRate float64) (workload.LoadResult, error) {
 	r.scenario.Rate = rate
+	r.scenario.HotRowRate = hotRowRate
 	stopTraffic, err := r.startTraffic(ctx, nil)
 	if err != nil {
 		return workload.LoadResult{}, err

@@ -26,7 +26,8 @@ var targetSeconds = map[string]float64{partBurst: 2, partCredit: 6, partFailover
 func (r *ScorecardReport) FormatText() string {
 	var text strings.Builder
 	version, _, _ := strings.Cut(r.PostgresVersion, " ")
-	fmt.Fprintf(&text, "Scorecard: seed %d, %.0f writes/s, %d CPUs, PostgreSQL %s, %.0f s\n", r.Scorecard.Seed, r.Rate, r.CPUCount, version, r.Seconds)
+	fmt.Fprintf(&text, "Scorecard: seed %d, %d CPUs, PostgreSQL %s, %.0f s\n", r.Scorecard.Seed, r.CPUCount, version, r.Seconds)
+	fmt.Fprintf(&text, "Load: %.0f writes/s, %.0f on the hot row (reference: %d, %d).\n", r.Rate, r.HotRowRate, workload.ReferenceRate, workload.ReferenceHotRowRate)
 	if r.Rate != r.Scorecard.Rate {
 		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s, so the rate was lowered.\n", r.Scorecard.Rate)
 	}

@@ -16,8 +16,9 @@ import (
 // ScorecardReport is the result of RunScorecard.
 type ScorecardReport struct {
 	Scorecard Scorecard `json:"scorecard"`
-	// Rate is Scorecard.Rate, unless the part "capacity" lowered it.
+	// Rate and HotRowRate are those of Scorecard, unless the part "capacity" lowered them.
 	Rate            float64 `json:"rate"`
+	HotRowRate      float64 `json:"hot_row_rate"`
 	CPUCount        int     `json:"cpu_count"`
 	PostgresVersion string  `json:"postgres_version"`
 	Seconds         float64 `json:"duration_s"`

@@ -35,10 +35,20 @@ func (r *LoadResult) IsSustained() bool {
 		max(r.Latency.GetMilliseconds(99), r.HotRowLatency.GetMilliseconds(99)) <= maxSustainedMilliseconds
 }
 
-// GetFallbackRate returns the rate at which to measure if TargetRate was not sustained: 70% of
-// the achieved rate, or of the rate at which the hot row would have kept up if that is lower.
-func (r *LoadResult) GetFallbackRate() float64 {
-	return max(math.Round(fallbackShare*min(r.TargetRate, r.GetRate(), r.GetHotRowRate()*ReferenceRate/ReferenceHotRowRate)), 1)
+// GetFallbackRates returns the rates at which to measure if TargetRate, which includes
+// targetHotRowRate, was not sustained. The ordinary transactions and the hot row each
+// keep a rate that they sustained, and otherwise get 70% of what they achieved.
+func (r *LoadResult) GetFallbackRates(targetHotRowRate float64) (rate, hotRowRate float64) {
+	hotRowRate = getFallbackRate(targetHotRowRate, r.GetHotRowRate(), r.HotRowLatency)
+	ordinaryRate := getFallbackRate(r.TargetRate-targetHotRowRate, r.GetRate()-r.GetHotRowRate(), r.Latency)
+	return ordinaryRate + hotRowRate, hotRowRate
+}
+
+func getFallbackRate(targetRate, achievedRate float64, latency Histogram) float64 {
+	if achievedRate >= minSustainedShare*targetRate && latency.GetMilliseconds(99) <= maxSustainedMilliseconds {
+		return targetRate
+	}
+	return max(math.Round(fallbackShare*min(targetRate, achievedRate)), 1)
 }
 
 // RunLoad runs a load for warmup and then for duration, and returns the result
