@@ -93,7 +93,7 @@ func (r *scorecardRunner) startTraffic(ctx context.Context, onTransaction func(w
 	}
 	r.meter = customerMeter{load: load, logger: r.Logger}
 	// The hot row is slowest once the first report's snapshot has reached its full age.
-	_ = clock.Sleep(ctx, r.report.Scorecard.QuietDuration)
+	r.measureQuietPeriod(ctx)
 	return func() error {
 		load.Stop()
 		return r.stopBackground()
