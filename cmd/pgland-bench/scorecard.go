@@ -77,7 +77,7 @@ func bindScorecardFlags(flags *pflag.FlagSet, scorecard *bench.Scorecard) {
 	flags.StringSliceVar(&scorecard.Parts, "parts", scorecard.Parts, "parts to run")
 	flags.Uint64Var(&scorecard.Seed, "seed", scorecard.Seed, "seed of the datasets, the load and the proposals (default a new one)")
 	flags.Float64Var(&scorecard.Rate, "rate", scorecard.Rate, "customers' row writes per second, including the hot row's; the part capacity lowers only the default")
-	flags.Float64Var(&scorecard.HotRowRate, "hot-row-rate", scorecard.HotRowRate, "writes per second to the hot row (default a twelfth of --rate, at most 2300)")
+	flags.Float64Var(&scorecard.HotRowRate, "hot-row-rate", scorecard.HotRowRate, "writes per second to the hot row (default a twelfth of --rate, at most 1600)")
 	flags.DurationVar(&scorecard.QuietDuration, "quiet", scorecard.QuietDuration, "length of each period without proposals")
 	flags.DurationVar(&scorecard.Deadline, "deadline", scorecard.Deadline, "time limit of each part but large")
 	flags.DurationVar(&scorecard.LargeDeadline, "large-deadline", scorecard.LargeDeadline, "time limit of the part large")

@@ -26,10 +26,10 @@ const (
 	partBackfill = "backfill"
 )
 
-// defaultHotRowRate is 70% of the writes per second that the hot row takes beside the
-// reports, on 32 cores without pgland. The other writes of the reference load are
+// defaultHotRowRate is 70% of the writes per second that the hot row sustains beside the reports
+// and autovacuum, on 32 cores without pgland. The other writes of the reference load are
 // sustained there, so they keep their rate. See journal/scorecard.md.
-const defaultHotRowRate = 2_300
+const defaultHotRowRate = 1_600
 
 // Each group of parts runs on a new cluster, so that the bloat and the replay lag
 // which one leaves do not affect the next. partFailover is last in its group,

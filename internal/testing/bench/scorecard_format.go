@@ -37,7 +37,7 @@ func (r *ScorecardReport) FormatText() string {
 		r.Capacity.writeRows(out)
 	}
 	for _, group := range r.Groups {
-		fmt.Fprintf(out, "quiet\t\t\t\t%s\t-\t-\n", formatCustomers(group.Quiet))
+		fmt.Fprintf(out, "quiet\t\t\t%s\t%s\t-\t-\n", formatVerdict(group.Quiet.IsSustained()), formatCustomers(group.Quiet))
 		for _, part := range group.Parts {
 			fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", part.Name, r.formatFigure(part), formatCustomers(part.Customers), part.formatWaits())
 		}
