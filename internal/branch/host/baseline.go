@@ -21,7 +21,7 @@ var writeLogSQL string
 // acquireServers returns the server for request, followed by its baseline if request.HasBaseline.
 func (h *host) acquireServers(ctx context.Context, requirement replica.Requirement, request hostapi.OpenRequest) ([]*server, error) {
 	if !request.HasBaseline {
-		acquired, err := h.servers.acquire(ctx, requirement, request.RollsBack)
+		acquired, err := h.servers.acquire(ctx, request.Principal, requirement, request.RollsBack)
 		return []*server{acquired}, err
 	}
 	for {

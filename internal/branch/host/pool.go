@@ -47,6 +47,7 @@ const (
 
 // waiter is a request in the queue.
 type waiter struct {
+	principal   string
 	requirement replica.Requirement
 	rollsBack   bool
 	// result receives one value when the waiter is removed from the queue.
@@ -91,10 +92,10 @@ func (p *serverPool) notify() {
 }
 
 // acquire returns a server that meets requirement. The caller passes it to recycle or discard.
-func (p *serverPool) acquire(ctx context.Context, requirement replica.Requirement, rollsBack bool) (*server, error) {
-	queued := &waiter{requirement: requirement, rollsBack: rollsBack, result: make(chan assignment, 1)}
+func (p *serverPool) acquire(ctx context.Context, principal string, requirement replica.Requirement, rollsBack bool) (*server, error) {
+	queued := &waiter{principal: principal, requirement: requirement, rollsBack: rollsBack, result: make(chan assignment, 1)}
 	p.mutex.Lock()
-	p.waiters = append(p.waiters, queued)
+	p.waiters = insertWaiter(p.waiters, queued)
 	if p.canPrestart && requirement.AcceptsOldData() {
 		p.prestartUntil = time.Now().Add(prestartDuration)
 	}
@@ -115,6 +116,21 @@ func (p *serverPool) acquire(ctx context.Context, requirement replica.Requiremen
 	p.mutex.Unlock()
 	result := <-queued.result
 	return result.server, result.err
+}
+
+// insertWaiter puts the nth request of a principal before the (n+1)th of any other.
+func insertWaiter(waiters []*waiter, added *waiter) []*waiter {
+	counts := map[string]int{}
+	insertionIndex := len(waiters)
+	for index, queued := range waiters {
+		counts[queued.principal]++
+		if queued.principal == added.principal {
+			insertionIndex = len(waiters)
+		} else if counts[queued.principal] > counts[added.principal]+1 {
+			insertionIndex = min(insertionIndex, index)
+		}
+	}
+	return slices.Insert(waiters, insertionIndex, added)
 }
 
 // finishWaiter requires the mutex. It does nothing if finished has its result.
