@@ -12,7 +12,7 @@ Each file records one design decision: the problem, every option with its measur
 - [branch-throughput](branch-throughput.md): Branch throughput, and freshness on a large database
 - [building-on-postgresql](building-on-postgresql.md): Building on stock PostgreSQL
 - [busy-rows](busy-rows.md): Locking dozens of busy rows
-- [change-feed](change-feed.md): The change feed: a temporary slot that never resumes
+- [change-feed](change-feed.md): The change feed: a stream that never resumes
 - [checker](checker.md): The checker: a commit log that survives failover
 - [commit-gate](commit-gate.md): The fence for predicates: a gate at commit
 - [corpus](corpus.md): The corpus
@@ -51,6 +51,7 @@ Each file records one design decision: the problem, every option with its measur
 - [row-images](row-images.md): Row images
 - [row-values](row-values.md): Storing row values
 - [runner-sessions](runner-sessions.md): Making a runner's session equal a login as its role
+- [scheduling](scheduling.md): Fair shares, and rehearsals that outlast a fault
 - [schema-changes](schema-changes.md): Schema changes: for each object, and without breaking DDL
 - [schema-upgrades](schema-upgrades.md): Upgrading the schema pgland
 - [scorecard](scorecard.md): The scorecard
