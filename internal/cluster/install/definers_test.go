@@ -44,7 +44,7 @@ var (
 		pgland.delete_captured_rows pgland.disable_functions pgland.end_branch_execution pgland.get_trace_counters pgland.count_captured_rows
 		pgland.insert_effects pgland.insert_landed_verdict pgland.insert_row_chunk pgland.insert_trigger_event pgland.list_captured_rows
 		pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions
-		pgland.set_capture_level pgland.set_deadlock_detection pgland.set_event_triggers pgland.set_plan_dumps pgland.set_tracing pgland.watch_untracked_state
+		pgland.set_capture_level pgland.set_typed_capture pgland.set_deadlock_detection pgland.set_event_triggers pgland.set_plan_dumps pgland.set_tracing pgland.watch_untracked_state
 		pgland.redirect_sequences pgland_shadow.create_sequence_range pgland_shadow.verify_sequence_ranges
 		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.lock_tables
 		pgland_shadow.reserve_tables pgland_shadow.rewrite_rows pgland_shadow.start_mirror pgland_shadow.swap_tables pgland_shadow.take_number pgland_shadow.verify_job
@@ -56,6 +56,7 @@ var (
 		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default pgland.list_declarations
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_event_triggers_by_default pgland.has_landed
 		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
+		pgland.choose_chunk_size pgland.find_capture_table pgland.format_typed_chunk pgland.has_only_stamps pgland.list_captured_leaves pgland.list_typed_captures
 		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
 		pgland.register_write pgland.report_keyless_write pgland.request_sequence_position pgland.request_trigger_round
 		pgland_shadow.compress_wal pgland_shadow.loosen_workspace_dependencies pgland_shadow.reject_old_export

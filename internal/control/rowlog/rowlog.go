@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgland/pgland/model"
 )
 
@@ -91,14 +89,15 @@ func ParseRecord(columns []string, text *string) (model.Row, error) {
 		return nil, nil // An absent row is a nil map.
 	}
 	row := make(model.Row, len(columns))
-	scanner := pgtype.NewCompositeTextScanner(nil, []byte(*text))
+	scanner := NewFieldScanner(*text)
 	for _, column := range columns {
-		if !scanner.Next() {
+		value, isNull, isFound := scanner.ScanField()
+		if !isFound {
 			return nil, fmt.Errorf("a captured row has no value for column %s", column)
 		}
 		row[column] = nil
-		if scanner.Bytes() != nil {
-			row[column] = new(string(scanner.Bytes()))
+		if !isNull {
+			row[column] = new(strings.Clone(value))
 		}
 	}
 	return row, nil

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -62,7 +63,7 @@ type capture struct {
 	storedChunkCount int
 }
 
-// leafCapture counts what was recorded of one leaf table.
+// leafCapture counts what was recorded of one leaf table, or of the root of a partition tree with typed capture.
 type leafCapture struct {
 	// operationCounts has the number of listed inserts, updates and deletes.
 	operationCounts [3]int
@@ -77,6 +78,7 @@ type leafCapture struct {
 	// soleStatement is the index of the statement that made all writes, or severalWriters.
 	soleStatement int
 	hasChunks     bool
+	isTyped       bool
 }
 
 func newCapture() capture {
@@ -140,10 +142,7 @@ func (t *Transaction) queueCapture(batch *pgx.Batch) {
 		}
 		return t.readCounts(rows)
 	})
-	selection := t.program.Overwrites.SelectWrites()
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, $4, $5, $6, nullif($7, '')::pg_catalog.xid8)`,
-		t.Secret, afterNumber, rowLimit, selection.AllowedLeaves, selection.ComparedLeaves, selection.ExemptStatements, t.program.OldestRunningXID,
-	).Query(t.recordWrites)
+	t.queueWriteList(batch, writeFilter{afterNumber, rowLimit, new(t.program.Overwrites.SelectWrites())}).Query(t.recordWrites)
 }
 
 func (t *Transaction) recordWrites(rows pgx.Rows) error {
@@ -226,12 +225,18 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 	var isFromTrigger bool
 	var oldImages *string
 	var newImages *string
-	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isCompared, &write.IsUnchanged, &write.IsSole}
+	// typedLeafOIDs is nil except in the first chunk of a typed capture.
+	var typedLeafOIDs, nextLeafOIDs []uint32
+	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isCompared, &write.IsUnchanged, &write.IsSole, nil}
+	if len(rows.FieldDescriptions()) > len(destinations) {
+		destinations = append(destinations, &typedLeafOIDs)
+	}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
-		write.Table = t.program.Catalog.GetTable(leafOID)
-		if write.Table == nil {
-			return ErrSchemaChanged
+		if typedLeafOIDs != nil {
+			nextLeafOIDs = typedLeafOIDs
+			t.capture.leaves[leafOID].isTyped = true
 		}
+		write.Table = t.program.Catalog.GetTable(leafOID)
 		write.StatementIndex = write.topStatementIndex
 		if isFromTrigger {
 			write.StatementIndex = footprint.InTrigger
@@ -239,6 +244,13 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 		oldRecords := splitRecords(oldImages)
 		newRecords := splitRecords(newImages)
 		for index := range max(len(oldRecords), len(newRecords)) {
+			if len(nextLeafOIDs) > 0 {
+				write.Table = t.program.Catalog.GetTable(nextLeafOIDs[0])
+				nextLeafOIDs = nextLeafOIDs[1:]
+			}
+			if write.Table == nil {
+				return ErrSchemaChanged
+			}
 			write.Before = getRecord(oldRecords, index)
 			write.After = getRecord(newRecords, index)
 			err := visit(write)
@@ -274,7 +286,10 @@ func (t *Transaction) recordWrite(write capturedWrite) error {
 	if err := t.capture.widestWrite.addWrite(root, write.RowWrite); err != nil {
 		return err
 	}
-	leaf := t.capture.leaves[write.Table.OID]
+	leaf := cmp.Or(t.capture.leaves[write.Table.OID], t.capture.leaves[root.OID])
+	if leaf == nil {
+		return ErrSchemaChanged
+	}
 	// A short statement can be fenced after a long one on the same table.
 	if leaf.statementIndex != write.topStatementIndex {
 		leaf.statementIndex = write.topStatementIndex
@@ -338,6 +353,6 @@ func (t *Transaction) QueueWrites(batch *pgx.Batch, afterNumber int64, visit fun
 		}
 		return visit(ParsedWrite{Table: write.Table, Before: before, After: after, IsEscaped: t.isInexact(write.RowWrite)})
 	}
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, $2, $3, '{}', '{}', '{}', NULL)`, t.Secret, afterNumber, math.MaxInt64).
+	t.queueWriteList(batch, writeFilter{afterNumber: afterNumber, rowLimit: math.MaxInt}).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, visitWrite) })
 }

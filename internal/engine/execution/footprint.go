@@ -67,7 +67,7 @@ func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32
 		return err
 	}
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT * FROM pgland.list_captured_rows($1, 0, $2, '{}', '{}', '{}', NULL)`, t.Secret, maxFootprintRows).
+	t.queueWriteList(batch, writeFilter{rowLimit: maxFootprintRows}).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, addWrite) })
 	return t.Send(ctx, batch)
 }

@@ -133,8 +133,12 @@ func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int6
 // hasUniformImages reports whether every captured row of table is a complete
 // value of its row type.
 func (p *Program) hasUniformImages(table *catalog.Table) bool {
-	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsGenerated }) &&
-		!slices.ContainsFunc(p.Catalog.ListLeaves(table.OID), func(leaf *catalog.Table) bool {
-			return leaf.RootOID != table.OID || !slices.Equal(leaf.ListColumnNames(), table.ListColumnNames())
-		})
+	return !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsGenerated }) && p.hasUniformLeaves(table)
+}
+
+// hasUniformLeaves reports whether table is a root whose leaves all have its order of columns.
+func (p *Program) hasUniformLeaves(table *catalog.Table) bool {
+	return !slices.ContainsFunc(p.Catalog.ListLeaves(table.OID), func(leaf *catalog.Table) bool {
+		return leaf.RootOID != table.OID || !slices.Equal(leaf.ListColumnNames(), table.ListColumnNames())
+	})
 }

@@ -26,6 +26,8 @@ type Outcome struct {
 	Overwrites *overwrite.Recorder
 	// Durations has each step's time on the database's clock.
 	Durations map[Step]time.Duration
+	// TextCaptureDurations has the time that each step would take longer without typed capture.
+	TextCaptureDurations map[Step]time.Duration
 	// AccessedTables has the OID of every table that was read or written.
 	AccessedTables []uint32
 	// RowLocks has the locks of each statement's first rows in each table. A row can repeat.
@@ -66,7 +68,7 @@ func (t *Transaction) GetOutcome() Outcome {
 		result.DurationMilliseconds += model.ToMilliseconds(duration)
 	}
 	outcome := Outcome{
-		Result: result, Effects: t.effects.effects, Overwrites: t.overwrites, Durations: t.durations,
+		Result: result, Effects: t.effects.effects, Overwrites: t.overwrites, Durations: t.durations, TextCaptureDurations: t.estimateTextCapture(),
 		AccessedTables: t.audit.accessedTables, RowLocks: t.capture.rowLocks, UpdatedKeys: t.capture.updatedKeys, Writes: writes,
 		HasAllRowWrites: t.keepsWrites(), IsReadable: t.capture.isReadable, WidestWrite: t.capture.widestWrite, CapturedBytes: t.capture.estimateBytes(),
 	}
@@ -154,11 +156,11 @@ func (o Outcome) CheckOverwrites() error {
 	return o.Overwrites.Check(func(rootOID uint32) bool { return o.IsReadable[rootOID] })
 }
 
-// ListDurations returns the time of each step, in the order of ListSteps.
+// ListDurations returns the time of each step in a landing, in the order of ListSteps.
 func (o Outcome) ListDurations(program *Program) []time.Duration {
 	var durations []time.Duration
 	for _, step := range program.ListSteps() {
-		durations = append(durations, o.Durations[step])
+		durations = append(durations, o.Durations[step]+o.TextCaptureDurations[step])
 	}
 	return durations
 }

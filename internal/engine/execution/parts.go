@@ -113,12 +113,8 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 		t.tracer.QueueStop(batch)
 		part.QueueLocks(batch)
 	}
-	bulkTableOIDs := t.program.listBulkTables(part.Step)
-	if len(bulkTableOIDs) > 0 && !part.IsSmall {
-		const setLevel = `SELECT pgland.set_capture_level($1, $2, $3)`
-		batch.Queue(setLevel, t.Secret, bulkTableOIDs, true)
-		defer batch.Queue(setLevel, t.Secret, bulkTableOIDs, false)
-	}
+	queueRowCapture := t.queueStatementCapture(batch, part)
+	defer queueRowCapture()
 	var statement proposal.Statement
 	if part.Step.Kind == StepStatement && !part.IsAuxiliary {
 		statement = t.program.File.Statements[part.Step.Index]

@@ -44,6 +44,8 @@ type Program struct {
 	SetvalMode   footprint.SetvalMode
 	// ChangesMeaning is that of the footprint. It is set only in a rehearsal.
 	ChangesMeaning bool
+	// CascadeWriters is the result of footprint.Analysis.ListCascadeWriters. Only typed capture uses it.
+	CascadeWriters map[uint32]int
 	// Queue is nil unless SetQueue was called.
 	Queue *updatequeue.Queue
 
@@ -108,19 +110,6 @@ func (p *Program) bindQueries() (err error) {
 		p.steps[step] = bound
 	}
 	return nil
-}
-
-// listBulkTables returns the tables whose writes by step a statement trigger captures.
-func (p *Program) listBulkTables(step Step) (oids []uint32) {
-	if p.Dependencies == nil || p.CapturesEachRow || p.OmitsValues() || step.Kind != StepStatement {
-		return nil
-	}
-	for oid, index := range p.Dependencies.SoleWriters {
-		if index == step.Index && (p.expectedTables == nil || !p.isSmall(oid)) {
-			oids = append(oids, oid)
-		}
-	}
-	return oids
 }
 
 // isSmall reports whether few writes are expected in the partition tree of a table.

@@ -22,6 +22,9 @@ import (
 type Options struct {
 	// IsRehearsal means that the transaction runs on a branch, and that the caller calls QueuePermissions.
 	IsRehearsal bool
+	// MinTypedRowCount, unless it is 0, is the number of writes from which a statement as
+	// written keeps its rows in temporary tables. It must be 0 on a primary.
+	MinTypedRowCount int
 	// RecordsAccesses fills Outcome.AccessedTables. It costs time for each
 	// table of the database.
 	RecordsAccesses bool
@@ -61,6 +64,8 @@ type Transaction struct {
 	startedTracer *footprint.Tracer
 
 	observations
+	// hasTypedCapture is true once any statement has been queued with typed capture.
+	hasTypedCapture bool
 	// isRestored is true from Restore to the next QueueParts.
 	isRestored bool
 	audit      audit

@@ -126,7 +126,7 @@ func (p *Program) canOmitColumn(root *catalog.Table, name string, executed *foot
 	hasVirtualColumn := func(table *catalog.Table) bool {
 		return table.RootOID == root.OID && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.IsVirtual })
 	}
-	readsImages := p.readsImages(root)
+	readsImages := len(p.listImageReaders(func(table *catalog.Table) bool { return table.RootOID == root.OID })) > 0
 	if readsImages && slices.ContainsFunc(p.Catalog.Tables, hasVirtualColumn) {
 		return false
 	}
@@ -146,16 +146,20 @@ func (p *Program) canOmitColumn(root *catalog.Table, name string, executed *foot
 	})
 }
 
-// readsImages reports whether a check or an effect reads pgland_old or pgland_new of a table in root's partition tree.
-func (p *Program) readsImages(root *catalog.Table) (isRead bool) {
+// listImageReaders returns a check or an effect for each of its references to pgland_old or pgland_new of a table for which isSelected is true.
+func (p *Program) listImageReaders(isSelected func(*catalog.Table) bool) (steps []Step) {
 	for _, step := range p.ListSteps()[len(p.File.Statements):] {
 		_, err := p.formatQuery(step, func(table *catalog.Table, _ bool) string {
-			isRead = isRead || table.RootOID == root.OID
+			if isSelected(table) {
+				steps = append(steps, step)
+			}
 			return table.QualifiedName
 		})
-		isRead = isRead || err != nil
+		if err != nil {
+			steps = append(steps, step)
+		}
 	}
-	return isRead
+	return steps
 }
 
 // OmitsValues reports whether OmitWideValues has selected any column.

@@ -151,11 +151,14 @@ type Selection struct {
 	AllowedLeaves    []uint32
 	ComparedLeaves   []uint32
 	ExemptStatements []int
+	// TimeColumns has, by root OID, the compared columns of the tables in which all of those are timestamps. Of
+	// the updates that only set them to the current time, a new [Baseline] needs just one.
+	TimeColumns map[uint32][]string
 }
 
 // SelectWrites returns no nil slice.
 func (r *Rule) SelectWrites() Selection {
-	selection := Selection{AllowedLeaves: []uint32{}, ComparedLeaves: []uint32{}, ExemptStatements: []int{}}
+	selection := Selection{AllowedLeaves: []uint32{}, ComparedLeaves: []uint32{}, ExemptStatements: []int{}, TimeColumns: map[uint32][]string{}}
 	for _, table := range r.catalog.Tables {
 		root := r.catalog.GetRoot(table.OID)
 		_, isAnalyzed := r.Analysis.Tables[root.QualifiedName]
@@ -163,12 +166,28 @@ func (r *Rule) SelectWrites() Selection {
 			selection.AllowedLeaves = append(selection.AllowedLeaves, table.OID)
 		} else if (isAnalyzed || r.Analysis.HasHiddenWrites) && r.ComparesTable(root) {
 			selection.ComparedLeaves = append(selection.ComparedLeaves, table.OID)
+			r.addTimeColumns(selection.TimeColumns, root)
 		}
 	}
 	for _, table := range r.Analysis.Tables {
 		selection.ExemptStatements = slices.AppendSeq(selection.ExemptStatements, maps.Keys(table.Exemptions))
 	}
 	return selection
+}
+
+func (r *Rule) addTimeColumns(timeColumns map[uint32][]string, root *catalog.Table) {
+	var names []string
+	for _, column := range root.Columns {
+		if !r.isCompared(root, column) {
+			continue
+		}
+		kind := getValueKind(column)
+		if r.Baseline != nil || kind != kindTimestamp && kind != kindTimestampWithZone {
+			return
+		}
+		names = append(names, column.Name)
+	}
+	timeColumns[root.OID] = names
 }
 
 // SkipsUnchangedRows reports whether every write to root with [Write.IsUnchanged] passes.

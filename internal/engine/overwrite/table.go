@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -94,15 +93,16 @@ func (t *table) parseVersion(row version) ([]value, error) {
 		return nil, nil
 	}
 	values := make([]value, len(t.Columns))
-	scanner := pgtype.NewCompositeTextScanner(nil, []byte(row.record))
+	scanner := rowlog.NewFieldScanner(row.record)
 	for index, definition := range row.leaf.Columns {
 		if index >= len(t.Columns) || t.Columns[index].Name != definition.Name {
 			index = t.FindColumn(definition.Name)
 		}
-		if index < 0 || !scanner.Next() {
+		text, isNull, isFound := scanner.ScanField()
+		if index < 0 || !isFound {
 			return nil, fmt.Errorf("%w: %s.%s", ErrInvalidRecord, row.leaf.QualifiedName, definition.Name)
 		}
-		values[index] = value{text: string(scanner.Bytes()), isNull: scanner.Bytes() == nil}
+		values[index] = value{text: text, isNull: isNull}
 	}
 	return values, nil
 }

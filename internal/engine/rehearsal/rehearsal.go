@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/plan"
@@ -30,9 +32,15 @@ import (
 const (
 	minRetimedDuration = 3 * time.Millisecond
 	maxRetimedDuration = 2 * time.Second
+	// From minBulkWriteCount writes on, a change that takes at most maxWarmWriteDuration for each is not timed again.
+	minBulkWriteCount    = 5000
+	maxWarmWriteDuration = 40 * time.Microsecond
 	// maxTraceSlowdown is how many times as long a traced step can take.
 	maxTraceSlowdown = 4
 )
+
+// minTypedRowCount is the number of rows whose printing takes as long as the creation of their tables.
+const minTypedRowCount = 2000
 
 // Evidence is what a landing needs to know about a rehearsal.
 type Evidence struct {
@@ -76,6 +84,8 @@ type ShadowAssessment struct {
 	Obstacle        *model.Refusal `json:"obstacle,omitempty"`
 	CopiedRowCount  int64          `json:"copied_row_count"`
 	WrittenRowCount int64          `json:"written_row_count"`
+	// InPlaceRowCount is the number of written rows that are inserted into tables without a copy.
+	InPlaceRowCount int64 `json:"in_place_row_count,omitempty"`
 	// WrittenTables names the tables in which the rehearsal wrote a row.
 	WrittenTables []string `json:"written_tables,omitempty"`
 	// IsCompared is true if staging every row gave the rehearsal's result.
@@ -93,6 +103,8 @@ type Rehearsal struct {
 	Evidence   Evidence
 	// Queued is the rehearsal whose evidence is Evidence.Queued.
 	Queued *Rehearsal
+	// Load is the traffic at the branch point, or nil if that has not been measured.
+	Load *plan.Load
 	// outcome has the written rows.
 	outcome execution.Outcome
 	// FailedCheck is the refusal for the first check that failed, or nil.
@@ -112,6 +124,16 @@ func Run(
 	return RunWithCatalog(ctx, session, tables, file, Hooks{ValidateEffect: validateEffect, Inspectors: inspectors})
 }
 
+// Start describes an execution that is about to begin.
+type Start struct {
+	Program *execution.Program
+	// Footprint is preliminary.
+	Footprint *footprint.Footprint
+	// Now is the value of now().
+	Now             time.Time
+	HasLoginTrigger bool
+}
+
 // Hooks are the caller's parts of a rehearsal. Each is optional.
 type Hooks struct {
 	ValidateEffect func(model.Effect) error
@@ -120,8 +142,12 @@ type Hooks struct {
 	Inspectors   []func(*Rehearsal) error
 	// Connect opens a further session on the branch, in which slow steps are scanned meanwhile.
 	Connect func(context.Context) (*execution.Session, error)
+	// StartBesideFile is called before the first statement, and stop at the end of the rehearsal.
+	StartBesideFile func(context.Context, Start) (stop func())
 	// Replay is called last, at the end of an execution of the file as written.
 	Replay func(*Rehearsal, *Replay) error
+	// IsUnplanned ends the rehearsal after the Inspectors, and omits the keys and rows that only plans and reports need.
+	IsUnplanned bool
 }
 
 // RunWithCatalog is Run for a caller that has the session's current catalog.
@@ -133,9 +159,12 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	program.Dependencies = &execution.Dependencies{} // The analysis completes them.
 	defer session.Rollback(ctx)
-	transaction, err := session.Begin(ctx, program, execution.Options{
-		IsRehearsal: true, RecordsAccesses: true, RecordsRows: true, RecordsKeys: true, ValidateEffect: hooks.ValidateEffect, KeptWriteLimit: execution.RowLogLimit,
-	})
+	options := execution.Options{IsRehearsal: true, RecordsAccesses: true, RecordsRows: true, ValidateEffect: hooks.ValidateEffect, MinTypedRowCount: getMinTypedRowCount()}
+	if !hooks.IsUnplanned {
+		options.RecordsKeys = true
+		options.KeptWriteLimit = execution.RowLogLimit
+	}
+	transaction, err := session.Begin(ctx, program, options)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +174,11 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	program.SetvalMode = analysis.SetvalMode
 	program.ChangesMeaning = analysis.ChangesMeaning()
-	if err := prepareSteps(ctx, transaction, analysis, hooks); err != nil {
+	getPreliminary := sync.OnceValue(func() *footprint.Footprint { return analysis.Complete(nil, nil) })
+	if hooks.ObserveStart != nil {
+		hooks.ObserveStart(getPreliminary())
+	}
+	if err := prepareSteps(ctx, transaction, analysis); err != nil {
 		return nil, err
 	}
 	if err := program.Overwrites.Prepare(ctx, connection, analysis.Overwrites, nil); err != nil {
@@ -153,6 +186,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	program.Dependencies.IsOpaque = analysis.IsOpaque()
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
+	program.CascadeWriters = analysis.ListCascadeWriters()
 	err = transaction.StartTrace(ctx, analysis)
 	if err != nil {
 		return nil, err
@@ -163,6 +197,10 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	}
 	stopPrescans := replay.startPrescans(ctx, program, hooks.Connect)
 	defer stopPrescans()
+	if hooks.StartBesideFile != nil {
+		stop := hooks.StartBesideFile(ctx, Start{Program: program, Footprint: getPreliminary(), Now: transaction.StartedAt, HasLoginTrigger: session.HasLoginTrigger()})
+		defer stop()
+	}
 	outcome, err := executeProgram(ctx, transaction, program)
 	if err != nil {
 		return nil, err
@@ -207,6 +245,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 			return nil, err
 		}
 	}
+	if hooks.IsUnplanned {
+		return rehearsal, nil
+	}
 	err = rehearsal.remeasureSteps(ctx, replay)
 	if _, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
 		return rehearsal, nil // The proposal is not deterministic. Its first execution counts.
@@ -215,6 +256,14 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		err = hooks.Replay(rehearsal, replay)
 	}
 	return rehearsal, err
+}
+
+func getMinTypedRowCount() int {
+	forced := failpoint.GetForcedPlan()
+	if forced != nil && forced.DrawBoolean("typed capture") {
+		return 1
+	}
+	return minTypedRowCount
 }
 
 // Analyze analyses program and records the baseline of its footprint. The
@@ -232,10 +281,7 @@ func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 	return analysis, nil
 }
 
-func prepareSteps(ctx context.Context, transaction *execution.Transaction, analysis *footprint.Analysis, hooks Hooks) error {
-	if hooks.ObserveStart != nil {
-		hooks.ObserveStart(analysis.Complete(nil, nil))
-	}
+func prepareSteps(ctx context.Context, transaction *execution.Transaction, analysis *footprint.Analysis) error {
 	batch := &pgx.Batch{}
 	transaction.QueuePermissions(batch, analysis.IsOpaque())
 	if batch.Len() == 0 {
@@ -318,7 +364,9 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	if r.Evidence.Footprint.IsTraced {
 		limit *= maxTraceSlowdown
 	}
-	if total < minRetimedDuration || total > limit {
+	writeCount := r.Result.CountWrites()
+	isWriteBound := writeCount >= minBulkWriteCount && total <= time.Duration(writeCount)*maxWarmWriteDuration
+	if total < minRetimedDuration || total > limit || isWriteBound {
 		return nil
 	}
 	if err := r.Program.UseSmallImages(r.Evidence.ReadableTables, r.Result); err != nil {

@@ -15,6 +15,8 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 		source = a.analyzeStatement(statement.SelectStmt, env)
 		source.markAll()
 	}
+	listedRowCount := len(statement.SelectStmt.GetSelectStmt().GetValuesLists())
+	source.isShortList = statement.SelectStmt == nil || listedRowCount > 0 && listedRowCount <= maxShortListRows
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
@@ -57,7 +59,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 			values[current.attribute.Name] = source.columns[index]
 		}
 	}
-	insert := &write{operation: operationInsert, target: target.base, insertedValues: values}
+	insert := &write{operation: operationInsert, target: target.base, insertedValues: values, hasShortList: source.isShortList}
 	triggerColumns := a.listTriggerColumns(table, operationInsert)
 	for _, name := range table.ListColumnNames() {
 		current := table.Attributes[name]

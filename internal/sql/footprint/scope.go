@@ -10,6 +10,8 @@ import (
 
 // relation is a FROM item or the output of a statement.
 type relation struct {
+	// isShortList is set only for the source of an insert. See write.hasShortList.
+	isShortList bool
 	// schema is set only for a table without an alias.
 	schema, name string
 	columns      []*column

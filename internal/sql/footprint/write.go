@@ -40,6 +40,8 @@ type write struct {
 	replacedColumns []string
 	// generatedColumns lists the columns to which an insert gives a fresh unique value.
 	generatedColumns []string
+	// hasShortList is true for an insert of a VALUES list with at most maxShortListRows rows.
+	hasShortList bool
 	// insertedRows restricts the rows of an insert. It may be nil.
 	insertedRows []*term
 	// insertedValues has the values of an insert by column. It may be nil.

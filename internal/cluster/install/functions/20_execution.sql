@@ -138,7 +138,7 @@ BEGIN
 END $$;
 
 -- Raises an error if the transaction has created or rebuilt a permanent table. EXPLAIN
--- ANALYZE and CLUSTER do that without an event trigger.
+-- ANALYZE and CLUSTER do that without an event trigger, but not to a partitioned table, whose row set_typed_capture can update.
 --
 -- Returns false if the schema is no longer that of catalog_version. With objects, only
 -- their changes count, provided that the transaction has used no other table.
@@ -148,7 +148,8 @@ DECLARE
   created_table regclass;
 BEGIN
   IF pg_stat_get_xact_tuples_inserted('pg_class'::regclass) > 0 THEN
-    created_table := (SELECT table_oid FROM pgland.list_locked_tables() WHERE pgland.is_own_version(row_xmin) AND NOT pgland.is_accepted_relation(table_oid) LIMIT 1);
+    created_table := (SELECT table_oid FROM pgland.list_locked_tables() WHERE pgland.is_own_version(row_xmin) AND NOT pgland.is_accepted_relation(table_oid)
+      AND (SELECT relkind FROM pg_class WHERE oid = table_oid) <> 'p' LIMIT 1);
   END IF;
   IF created_table IS NOT NULL THEN
     RAISE 'a proposal cannot change the schema, but it created or rebuilt %', created_table USING ERRCODE = 'PL002';

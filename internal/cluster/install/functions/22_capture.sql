@@ -1,12 +1,13 @@
 -- The capture of the rows that an execution writes.
 --
--- A row of pgland.captured_rows is one of two kinds:
+-- A row of pgland.captured_rows is one of three kinds:
 --
 --   - One write, from capture_row. Its tuple IDs link the versions of a row that
 --     is written several times.
 --   - A chunk of row_count writes of one operation, from capture_statement. old_row
 --     and new_row hold the records, joined by get_record_separator(). A chunk has no
 --     tuple IDs, because no other write of the execution touches its rows.
+--   - The same with its rows in temporary tables. See 22_capture_tables.sql.
 --
 -- journal/row-images.md has the costs.
 
@@ -79,7 +80,9 @@ END $$;
 
 -- Stores a statement's transition tables as chunks. PostgreSQL appends the old and
 -- the new version of an updated row at the same index.
-CREATE OR REPLACE FUNCTION pgland.capture_statement() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- The optional argument is the number of rows from which it stores capture tables instead.
+CREATE OR REPLACE FUNCTION pgland.capture_statement() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET event_triggers = off SET jit = off SET auto_explain.log_min_duration = -1 AS $$
 DECLARE
   -- first_rows has the old rows, or the new ones of an insert. second_rows has the new rows of an update.
   first_rows pg_catalog.text[];
@@ -89,7 +92,34 @@ DECLARE
   byte_count integer := 0;
   is_insert boolean := TG_OP OPERATOR(pg_catalog.=) 'INSERT';
   is_update boolean := TG_OP OPERATOR(pg_catalog.=) 'UPDATE';
+  is_old boolean;
+  write_count bigint;
+  next_number bigint;
 BEGIN
+  IF TG_NARGS OPERATOR(pg_catalog.>) 0 THEN
+    EXECUTE pg_catalog.format('SELECT pg_catalog.count(*) FROM (SELECT FROM %s LIMIT $1) r', CASE WHEN is_insert THEN 'pgland_new_rows' ELSE 'pgland_old_rows' END)
+      INTO write_count USING TG_ARGV[0]::bigint;
+    IF write_count OPERATOR(pg_catalog.=) TG_ARGV[0]::bigint THEN
+      next_number := pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass) OPERATOR(pg_catalog.+) 1;
+      FOREACH is_old IN ARRAY CASE WHEN is_update THEN ARRAY[true, false] ELSE ARRAY[NOT is_insert] END LOOP
+        EXECUTE pg_catalog.format('CREATE TABLE %s USING heap AS TABLE %s',
+          pgland.format_capture_table_name(next_number, is_old), CASE WHEN is_old THEN 'pgland_old_rows' ELSE 'pgland_new_rows' END);
+        GET DIAGNOSTICS write_count = ROW_COUNT;
+        PERFORM pgland.protect_capture_table(pgland.format_capture_table_name(next_number, is_old));
+      END LOOP;
+      INSERT INTO pgland.captured_rows (transaction_id, statement_index, is_from_trigger, leaf_oid, old_row, new_row, capture_number, row_count)
+      VALUES (
+        pg_catalog.pg_current_xact_id(),
+        pg_catalog.current_setting('pgland.statement_index')::pg_catalog.int4,
+        pg_catalog.pg_trigger_depth() OPERATOR(pg_catalog.>) 1,
+        TG_RELID,
+        CASE WHEN NOT is_insert THEN '' END,
+        CASE WHEN is_insert OR is_update THEN '' END,
+        next_number,
+        write_count);
+      RETURN NULL;
+    END IF;
+  END IF;
   IF is_update THEN
     OPEN second_cursor NO SCROLL FOR SELECT pg_catalog.textin(pg_catalog.record_out(r.*)) FROM pgland_new_rows r;
   END IF;
@@ -143,6 +173,21 @@ BEGIN
   END IF;
 END $$;
 
+-- Rewrites the trigger pgland_write of leaf, whose catalog row the caller has locked. min_row_count, the argument of capture_statement, can be NULL.
+CREATE OR REPLACE FUNCTION pgland.switch_capture_trigger(leaf oid, is_statement_level boolean, min_row_count integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_trigger SET
+    tgtype = tgtype # 1, -- TRIGGER_TYPE_ROW
+    tgfoid = CASE WHEN is_statement_level THEN 'pgland.capture_statement'::regproc ELSE 'pgland.capture_row'::regproc END,
+    tgoldtable = CASE WHEN is_statement_level THEN 'pgland_old_rows' END,
+    tgnewtable = CASE WHEN is_statement_level THEN 'pgland_new_rows' END,
+    tgnargs = num_nonnulls(min_row_count),
+    tgargs = coalesce(textsend(min_row_count::text) || decode('00', 'hex'), '')
+  WHERE tgrelid = leaf AND tgname = 'pgland_write';
+  PERFORM pgland.invalidate_table(leaf, -100);
+END $$;
+
 -- Turns the trigger pgland_write of each of targets into a statement trigger with
 -- transition tables, or back into a row trigger. The caller does both in one
 -- transaction, so no other session sees the statement trigger or pays for its tables.
@@ -161,13 +206,7 @@ BEGIN
       AND (NOT is_statement_level OR pgland.can_read_table(tgrelid))
     FOR NO KEY UPDATE SKIP LOCKED
   LOOP
-    UPDATE pg_trigger SET
-      tgtype = tgtype # 1, -- TRIGGER_TYPE_ROW
-      tgfoid = CASE WHEN is_statement_level THEN 'pgland.capture_statement'::regproc ELSE 'pgland.capture_row'::regproc END,
-      tgoldtable = CASE WHEN is_statement_level THEN 'pgland_old_rows' END,
-      tgnewtable = CASE WHEN is_statement_level THEN 'pgland_new_rows' END
-    WHERE tgrelid = target AND tgname = 'pgland_write';
-    PERFORM pgland.invalidate_table(target, -100);
+    PERFORM pgland.switch_capture_trigger(target, is_statement_level, NULL);
   END LOOP;
 END $$;
 
@@ -214,7 +253,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.list_captured_rows(secret text, after_number bigint, row_limit bigint,
   allowed_leaves oid[], compared_leaves oid[], exempt_statements integer[], oldest_running_xid xid8)
 RETURNS TABLE (statement integer, is_nested boolean, leaf oid, old_images text, new_images text, is_original boolean, is_compared boolean,
-  is_unchanged boolean, is_chunk boolean)
+  is_unchanged boolean, is_chunk boolean, number bigint)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
 -- NOT IN takes quadratic time unless the planner expects its hash table to fit.
 SET work_mem = '256MB' AS $$
@@ -241,7 +280,7 @@ BEGIN
            c.is_needed,
            -- A frozen version from an earlier epoch can look recent, but no recent one can look old.
            coalesce(age(whole.old_xmin) > age(oldest_running_xid::xid) AND c.leaf_oid = ANY (unchanged_leaves), false),
-           c.old_tid IS NULL AND c.new_tid IS NULL
+           c.old_tid IS NULL AND c.new_tid IS NULL, c.capture_number
     FROM (SELECT *,
                  CASE WHEN leaf_oid = ANY (allowed_leaves) THEN false
                       WHEN leaf_oid = ANY (compared_leaves) THEN true

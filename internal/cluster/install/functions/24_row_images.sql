@@ -39,6 +39,10 @@ BEGIN
     RAISE 'the proposal''s role cannot read every row of %', root::regclass USING ERRCODE = 'insufficient_privilege';
   END IF;
   RETURN QUERY SELECT image FROM pgland.list_net_versions(is_old, after_number) WHERE coalesce(pg_partition_root(leaf)::oid, leaf) = root;
+  IF pg_my_temp_schema() <> 0 THEN
+    RETURN QUERY SELECT string_to_table(images, pgland.get_record_separator())
+      FROM pgland.list_typed_captures(root, is_old, after_number) number, pgland.format_typed_chunk(root, number, is_old, '(0,0)', 0x7fffffff);
+  END IF;
 END $$;
 
 -- Returns the fields of the text of a record, with their quotes.
@@ -162,7 +166,13 @@ DECLARE
   versions record;
   visible_count bigint;
   select_list text := pgland.format_image_columns(target);
+  capture_table text;
 BEGIN
+  IF pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0 THEN
+    FOR capture_table IN SELECT pgland.find_capture_table(target, number, is_old) FROM pgland.list_typed_captures(target, is_old, after_number) number LOOP
+      RETURN QUERY EXECUTE format('SELECT %s FROM %s', select_list, capture_table);
+    END LOOP;
+  END IF;
   IF pgland.can_read_many_images(target, after_number) THEN
     RETURN QUERY EXECUTE format('SELECT %s FROM (SELECT (image).* FROM (SELECT pgland.read_many_images($1, $2, $3)::%s AS image) images) captured', select_list, target)
       USING target::oid, is_old, after_number;
