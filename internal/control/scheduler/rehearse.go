@@ -184,7 +184,8 @@ func (s *Scheduler) rehearseOnce(ctx context.Context, job store.Job, minSchemaVe
 			objectOIDs = preliminary.SchemaObjects
 			announcer.start(ctx, preliminary)
 		},
-		Connect: connectScanSession,
+		Connect:         connectScanSession,
+		StartBesideFile: assessor.StartStaging,
 	})
 	_, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal && len(appliedIDs) == 0 { // A table that a predecessor creates has another OID on the primary.

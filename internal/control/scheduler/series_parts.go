@@ -36,6 +36,7 @@ func runRehearsal(
 	}
 	if job.SeriesID != "" {
 		hooks.Inspectors = nil // Shadow tables would copy the whole table for each part.
+		hooks.StartBesideFile = nil
 		err := getKeyRange(job).Key.VerifySignature(ctx, session.GetConnection())
 		if err != nil {
 			return nil, err

@@ -44,6 +44,7 @@ func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, 
 	lockDuration := time.Duration(len(rehearsed.Evidence.RowLocks)) * fence.RowLockDuration
 	limits := s.Config.getLandingLimits()
 	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > limits.FenceTimeout || lockDuration > limits.GetStepBudget()/2
+	isNeeded = isNeeded && !shadow.IsSmallChange(rehearsed)
 	forced := cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(rehearsed.Program.File.Title))
 	if forced != nil {
 		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow

@@ -17,5 +17,5 @@ func (s *Scheduler) describeShadow(evidence *rehearsal.Evidence) *plan.Shadow {
 	if !fits {
 		return nil
 	}
-	return &plan.Shadow{Duration: duration, MinDuration: s.Config.Shadow.MinDuration.Duration(), WrittenRowCount: evidence.Shadow.WrittenRowCount}
+	return &plan.Shadow{Duration: duration, SetupDuration: shadow.SetupDuration, MinDuration: s.Config.Shadow.MinDuration.Duration(), WrittenRowCount: evidence.Shadow.WrittenRowCount}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/fence"
@@ -19,6 +20,9 @@ const (
 	maxDividedWrites = 100_000
 	// maxReplayedWrites bounds the memory of a comparison.
 	maxReplayedWrites = 1_000_000
+	// minAnalyzedDuration applies to the statements of a file with over maxAnalyzedSteps steps. An analysis takes about 25 ms.
+	minAnalyzedDuration  = 500 * time.Microsecond
+	minBulkWriteDuration = 500 * time.Millisecond
 )
 
 // busyConflictRate stands for reads that customers keep changing.
@@ -49,12 +53,22 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 	if isFast || !p.load.CanVerify {
 		return nil
 	}
+	err := (&assessor{planner: p, Replay: replay}).findRangedSequences(ctx)
+	if err != nil {
+		return err
+	}
+	// The strategy is chosen first, because newAssessor can read a million rows.
+	candidates := listCandidates(rehearsed, f.Limits)
+	if len(candidates) == 0 {
+		p.setProgram(rehearsed.Program)
+		p.updatePlan()
+		if !p.needsVerification() {
+			return nil
+		}
+	}
 	a, err := newAssessor(ctx, p, replay)
 	if err == nil {
-		err = a.findRangedSequences(ctx)
-	}
-	if err == nil {
-		err = a.analyzeSteps(ctx, listCandidates(rehearsed, f.Limits))
+		err = a.analyzeSteps(ctx, candidates)
 	}
 	if err != nil {
 		return err
@@ -69,7 +83,7 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 	}
 	measured := slices.Clone(a.load.Steps)
 	for index, current := range a.steps {
-		if current.CanRepair && current.readsWrittenValues(&f.Clock.tables) {
+		if current.CanRepair && current.readsWrittenValues(&f.Clock.tables) && !current.isBulkWriteOfOneTable() {
 			a.load.Steps[index].ConflictRate += busyConflictRate
 			a.load.Steps[index].PartConflictRate += busyConflictRate
 		}
@@ -84,7 +98,14 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 	if err != nil {
 		return err
 	}
+	rehearsed.Load = f.copyLoad(p)
 	return f.assessQueue(ctx, a, rehearsed)
+}
+
+// isBulkWriteOfOneTable needs s.CanRepair. The ages of such a statement's rows predict its conflicts well,
+// and a verification for other conflicts would take seconds. The landing verifies one if it meets them.
+func (s *step) isBulkWriteOfOneTable() bool {
+	return !s.IsQuery && s.KeyedDuration >= max(minBulkWriteDuration, s.ScanDuration) && len(s.tree.ListInputs()) == 1
 }
 
 func (a *assessor) storeEvidence() {
@@ -106,6 +127,11 @@ func listCandidates(rehearsed *rehearsal.Rehearsal, limits fence.Limits) []int {
 	if rehearsed.Result.CountWrites() > maxDividedWrites {
 		fitsShadow := rehearsed.Evidence.Shadow != nil && rehearsed.Evidence.Shadow.Obstacle == nil
 		indexes = slices.DeleteFunc(indexes[len(rehearsed.Program.File.Statements):], func(index int) bool { return fitsShadow || durations[index] <= limits.GetStepBudget() })
+	}
+	if len(durations) > maxAnalyzedSteps {
+		indexes = slices.DeleteFunc(indexes, func(index int) bool {
+			return index < len(rehearsed.Program.File.Statements) && durations[index] < minAnalyzedDuration
+		})
 	}
 	slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(durations[right], durations[left]) })
 	return indexes[:min(len(indexes), maxAnalyzedSteps)]

@@ -16,11 +16,15 @@ import (
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/relational"
+	"github.com/pgland/pgland/model"
 )
 
 // minKeptScanDuration is the time of a proposal's scans from which it is cheaper to keep
 // their views current than to repeat them after the request to land.
 const minKeptScanDuration = time.Second
+
+// minRowRepairDuration is about half of the time in which a view processes one changed row of an input.
+const minRowRepairDuration = 10 * time.Microsecond
 
 // analyzeSteps binds each step at indexes, with the temporary tables that precede it. The
 // transaction is at the end of an execution, which is the state of the queries.
@@ -93,9 +97,9 @@ func (a *assessor) remeasureStatements(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	measured := a.Transaction.GetOutcome().Durations
+	measured := a.Transaction.GetOutcome().ListDurations(a.program)
 	for _, index := range fastIndexes {
-		a.evidence.Durations[index] = min(a.evidence.Durations[index], measured[statements[index]])
+		a.evidence.Durations[index] = min(a.evidence.Durations[index], measured[index])
 	}
 	return nil
 }
@@ -187,13 +191,22 @@ func (a *assessor) estimateViews(ctx context.Context) error {
 		case err != nil:
 			return err
 		case current.IsQuery:
-			current.KeyedDuration = 0
+			current.KeyedDuration = current.estimateRepair(a.written)
 		case !current.readsLocals(): // Otherwise the scan had empty temporary tables.
 			leastDuration := time.Duration(len(a.views[index].ListKeys())) * fence.RowLockDuration
 			current.KeyedDuration = min(max(current.Duration-current.ScanDuration, leastDuration), current.Duration)
 		}
 	}
 	return nil
+}
+
+// estimateRepair returns a lower bound on the time that the view of a query needs for the writes in written.
+// A plan that loses even with that time is never verified.
+func (s *step) estimateRepair(written []model.TableResult) (duration time.Duration) {
+	for _, input := range s.tree.ListInputs() {
+		duration += time.Duration(execution.CountWrites(written, input.Name)) * minRowRepairDuration
+	}
+	return duration
 }
 
 // scanView sets a.views[index], unless that has been scanned. The failure of its SQL is a *viewError.

@@ -24,11 +24,16 @@ const minReportedHazard = 0.5
 func (f Forecast) PredictPlan(ctx context.Context, branch *pgx.Conn, rehearsed *rehearsal.Rehearsal) (*model.Plan, *model.Refusal, error) {
 	p := newPlanner(rehearsed.Program.File, &rehearsed.Evidence, f.Shadow, f.Limits)
 	p.setProgram(rehearsed.Program)
-	p.load.VerificationDuration = estimateVerification(p.evidence)
-	err := f.measureLoad(ctx, branch, p)
+	var err error
+	if rehearsed.Load == nil {
+		err = f.measureLoad(ctx, branch, p)
+	} else {
+		p.load = *rehearsed.Load
+	}
 	if err != nil {
 		return nil, nil, err
 	}
+	p.load.VerificationDuration = estimateVerification(p.evidence)
 	p.plan = plan.Choose(p.getPlanEvidence(), p.load)
 	report := &model.Plan{Strategy: p.plan.Strategy, Chance: p.plan.Chance, ExpectedMilliseconds: model.ToMilliseconds(p.plan.ExpectedDuration)}
 	if rehearsed.Queued != nil {
@@ -65,6 +70,17 @@ func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner)
 	p.load.IsUncontended = p.evidence.Footprint.IsKeyed &&
 		!slices.ContainsFunc(p.load.Steps, func(load plan.StepLoad) bool { return load.Anchor.RowCounts[0]+load.Other.RowCounts[0] > 0 })
 	return err
+}
+
+// copyLoad returns what measureLoad has found for measured, for the steps that its evidence has now.
+func (f Forecast) copyLoad(measured *planner) *plan.Load {
+	p := newPlanner(measured.program.File, measured.evidence, f.Shadow, f.Limits)
+	p.setProgram(measured.program)
+	measured.heat.fillLoads(p.steps, p.load.Steps)
+	p.addInsertConflicts(&f.Clock.tables)
+	p.load.CommitRate = measured.load.CommitRate
+	p.load.IsUncontended = measured.load.IsUncontended
+	return &p.load
 }
 
 func (p *planner) describeStep(index int) (description string, line int) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -34,7 +35,9 @@ const (
 type assessor struct {
 	*planner
 	*rehearsal.Replay
-	expected *digest
+	getExpected func() (*digest, error)
+	// written has the counts of the file as written.
+	written []model.TableResult
 	// generatedColumns is nil until the file has run a second time.
 	generatedColumns map[digestColumn]bool
 	// views has the scanned views, by the index of the step.
@@ -45,8 +48,17 @@ type assessor struct {
 
 // newAssessor needs replay at the end of an execution of the file as written.
 func newAssessor(ctx context.Context, p *planner, replay *rehearsal.Replay) (*assessor, error) {
+	a := &assessor{planner: p, Replay: replay, views: map[int]*incremental.View{}, isTimed: map[int]bool{}}
+	outcome := replay.Transaction.GetOutcome()
+	a.written = outcome.Result.Tables
+	if outcome.HasAllRowWrites {
+		a.getExpected = sync.OnceValues(func() (*digest, error) { return newDigest(outcome, p.program.Catalog) })
+		return a, nil
+	}
+	// Only the transaction has the rows, and the first rewind discards them.
 	expected, err := computeDigest(ctx, replay.Transaction, p.program.Catalog)
-	return &assessor{planner: p, Replay: replay, expected: expected, views: map[int]*incremental.View{}, isTimed: map[int]bool{}}, err
+	a.getExpected = func() (*digest, error) { return expected, nil }
+	return a, err
 }
 
 // estimateVerification returns the time of verifyOnBranch: the file, its views and one schedule.
@@ -189,11 +201,15 @@ func (a *assessor) compareWithFile(ctx context.Context, e *executor) (string, er
 // in which two executions of the file as written also differ. If that has a long search,
 // two executions of e, which gave actual, stand for those.
 func (a *assessor) describeDifference(ctx context.Context, e *executor, actual *digest) (string, error) {
-	difference := a.expected.describeDifference(actual, a.generatedColumns)
+	expected, err := a.getExpected()
+	if err != nil {
+		return "", err
+	}
+	difference := expected.describeDifference(actual, a.generatedColumns)
 	if difference == "" || a.generatedColumns != nil {
 		return difference, nil
 	}
-	first := a.expected
+	first := expected
 	repeat := a.digestRepeatedFile
 	if slices.ContainsFunc(e.listStepIndexes(usesView), func(index int) bool { return a.steps[index].ScanDuration >= minKeptScanDuration }) {
 		first = actual
@@ -204,7 +220,7 @@ func (a *assessor) describeDifference(ctx context.Context, e *executor, actual *
 		return "", err
 	}
 	a.generatedColumns = first.listDifferingColumns(repeated)
-	return a.expected.describeDifference(actual, a.generatedColumns), nil
+	return expected.describeDifference(actual, a.generatedColumns), nil
 }
 
 func (a *assessor) digestRepeatedFile(ctx context.Context) (*digest, error) {

@@ -57,7 +57,8 @@ func chooseWorkspace(evidence Evidence, load Load) Plan {
 	if load.IsStaged {
 		stagingCount--
 	}
-	seconds := stagingCount*evidence.Shadow.Duration.Seconds() + float64(load.ShadowFailureCount)*shadowAttemptDuration.Seconds()
+	retryDuration := max(time.Duration(load.ShadowFailureCount)*shadowAttemptDuration, load.ShadowRetryDuration)
+	seconds := stagingCount*evidence.Shadow.Duration.Seconds() + retryDuration.Seconds()
 	shadow.ExpectedDuration = time.Duration(min(seconds, maxExpectedDuration.Seconds()) * float64(time.Second))
 	if prefersShadow(evidence.Shadow, &load, &shadow, &best) {
 		return shadow
@@ -78,10 +79,10 @@ func prefersShadow(evidence *Shadow, load *Load, shadow, inPlace *Plan) bool {
 	case inPlace.Chance < 0.5:
 		return shadow.ExpectedDuration < inPlace.ExpectedDuration
 	}
-	// An open transaction slows frequently written rows, so its time counts twice. A
-	// scan does not count, because staging repeats it.
+	// An open transaction slows frequently written rows, so its time beyond MinDuration
+	// counts twice. A scan does not count, because staging repeats it.
 	return evidence.WrittenRowCount >= minShadowRowCount && inPlace.TransactionDuration >= evidence.MinDuration &&
-		shadow.ExpectedDuration < shadowAttemptDuration+2*inPlace.TransactionDuration
+		shadow.ExpectedDuration < 2*(evidence.SetupDuration+inPlace.TransactionDuration-evidence.MinDuration)
 }
 
 // NeedsHeat is false if the plan is direct, whatever load.Steps has.

@@ -52,8 +52,9 @@ type Step struct {
 
 // Shadow describes a landing on shadow tables.
 type Shadow struct {
-	// Duration is the time to stage and swap the tables.
-	Duration time.Duration
+	// Duration is the time to stage and swap the tables, and SetupDuration the part of it that empty tables take.
+	Duration      time.Duration
+	SetupDuration time.Duration
 	// MinDuration is the expected time in place below which no table is copied.
 	MinDuration     time.Duration
 	WrittenRowCount int64
@@ -87,6 +88,8 @@ type Load struct {
 	ShadowConflictRate float64
 	// ShadowFailureCount counts the failed attempts on shadow tables.
 	ShadowFailureCount int
+	// ShadowRetryDuration is the time between those attempts.
+	ShadowRetryDuration time.Duration
 	// ReportedStrategy is that of the rehearsal's report, or empty. Only failures change it.
 	ReportedStrategy model.Strategy
 	// SpentDuration is the time of the preparations and the failed attempts in place.

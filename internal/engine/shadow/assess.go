@@ -12,15 +12,18 @@ import (
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
 
 const (
-	// copyRowDuration and setupDuration estimate a shadow landing's time.
-	copyRowDuration = 2 * time.Microsecond
-	setupDuration   = 500 * time.Millisecond
+	// SetupDuration and the times for each row estimate a shadow landing. journal/rehearsal-cost.md has the measurements.
+	SetupDuration         = 1500 * time.Millisecond
+	copyRowDuration       = 4 * time.Microsecond
+	stageWriteDuration    = 4 * time.Microsecond
+	inPlaceInsertDuration = 30 * time.Microsecond
 	// maxRowWriteDuration is more than a rehearsal takes to write a row.
 	maxRowWriteDuration = 100 * time.Microsecond
 	// maxReadTableCount bounds the time of planning, which grows faster than the number of foreign keys.
@@ -37,7 +40,17 @@ func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duratio
 	if evidence.Shadow == nil || evidence.Shadow.Obstacle != nil || !config.IsEnabled {
 		return 0, false
 	}
-	return setupDuration + time.Duration(evidence.Shadow.CopiedRowCount)*copyRowDuration, true
+	return SetupDuration + time.Duration(evidence.Shadow.CopiedRowCount)*copyRowDuration +
+		time.Duration(evidence.Shadow.WrittenRowCount)*stageWriteDuration + time.Duration(evidence.Shadow.InPlaceRowCount)*inPlaceInsertDuration, true
+}
+
+// IsSmallChange reports whether rehearsed has fast statements that write few rows each. The last repair of a shadow
+// landing runs every statement in the fence, so it would be no shorter. Its plan takes about 50 ms for each statement.
+func IsSmallChange(rehearsed *rehearsal.Rehearsal) bool {
+	const minLongFileSteps, maxStepDuration, maxStepWrites = 40, 5 * time.Millisecond, 10
+	durations := rehearsed.Evidence.Durations
+	isLongAndFast := len(durations) >= minLongFileSteps && execution.SumDurations(durations) <= time.Duration(len(durations))*maxStepDuration
+	return (isLongAndFast || rehearsed.Evidence.Footprint.IsKeyed) && rehearsed.Result.CountWrites() <= int64(len(durations))*maxStepWrites
 }
 
 // Assessor decides on a branch whether the strategy fits a rehearsal.
@@ -48,11 +61,19 @@ type Assessor struct {
 	// MustCompare forbids leaving the comparison to the landing, which is otherwise done
 	// if the rehearsal took less than Config.MinDuration, or much less than staging would.
 	MustCompare bool
+
+	// early is nil unless StartStaging was called.
+	early *earlyStaging
+}
+
+func (a Assessor) newTrial() *job {
+	return &job{stager: &Stager{}, workers: make([]*execution.Session, min(a.Config.WorkerCount, maxBranchWorkers))}
 }
 
 // Assess makes a plan, and compares its result with that of the rehearsal. whole is in the
 // rehearsal's transaction, after its steps. No other transaction may write on the branch.
 func (a Assessor) Assess(ctx context.Context, whole *execution.Session, rehearsed *rehearsal.Rehearsal) (*rehearsal.ShadowAssessment, error) {
+	defer a.early.stop()
 	assessment := &rehearsal.ShadowAssessment{}
 	for _, counts := range rehearsed.Result.Tables {
 		assessment.WrittenRowCount += counts.Inserted + counts.Updated + counts.Deleted
@@ -104,7 +125,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	connect := func(ctx context.Context) (*execution.Session, error) {
 		return a.connectWithTimeout(ctx, max(minBatchTimeout, rehearsedDuration/2))
 	}
-	trial := &job{stager: &Stager{}, workers: make([]*execution.Session, min(a.Config.WorkerCount, maxBranchWorkers))}
+	trial := a.newTrial()
 	defer trial.closeWorkers()
 	trial.workers[0], err = connect(ctx)
 	if err != nil {
@@ -117,6 +138,11 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	}
 	trial.bindScripts()
 	assessment.CopiedRowCount = trial.countCopiedRows()
+	for _, t := range trial.tables {
+		if t.isInPlace {
+			assessment.InPlaceRowCount += expected.getWrites(t.Table).Inserted
+		}
+	}
 	for _, read := range trial.listLiveLookups() {
 		if read.isTotal {
 			assessment.UnlinkedTables = addDistinct(assessment.UnlinkedTables, read.root.QualifiedName)
@@ -129,7 +155,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	if !assessment.IsCompared {
 		return nil
 	}
-	return trial.compareWithRehearsal(ctx, connect, whole.GetConnection(), rehearsed)
+	return trial.compareWithRehearsal(ctx, connect, whole.GetConnection(), rehearsed, a.early)
 }
 
 // connectWithTimeout limits each statement to timeout. One that is as slow for a batch
@@ -152,7 +178,11 @@ func (a Assessor) connectWithTimeout(ctx context.Context, timeout time.Duration)
 // RehearseAndCompare rehearses file in session, and returns its refusal, or the obstacle that a comparison finds.
 func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Session, file *proposal.File, validateEffect func(model.Effect) error) error {
 	a.MustCompare = true
-	_, err := rehearsal.Run(ctx, session, file, validateEffect, func(rehearsed *rehearsal.Rehearsal) error {
+	tables, err := catalog.Load(ctx, session.GetConnection())
+	if err != nil {
+		return err
+	}
+	compare := func(rehearsed *rehearsal.Rehearsal) error {
 		if rehearsed.FailedCheck != nil {
 			index := slices.IndexFunc(rehearsed.Result.Checks, func(check model.CheckResult) bool { return !check.Passed })
 			if index < 0 {
@@ -165,6 +195,9 @@ func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Ses
 			return assessment.Obstacle
 		}
 		return err
+	}
+	_, err = rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
+		ValidateEffect: validateEffect, Inspectors: []func(*rehearsal.Rehearsal) error{compare}, StartBesideFile: a.StartStaging, IsUnplanned: true,
 	})
 	return err
 }

@@ -50,25 +50,32 @@ type findings struct {
 // compareWithRehearsal returns a *model.Refusal unless staging gives the result that whole has.
 // A feature is exempt if a generated value can reach it, and it differs between two stagings.
 func (j *job) compareWithRehearsal(
-	ctx context.Context, connect func(context.Context) (*execution.Session, error), whole *pgx.Conn, rehearsed *rehearsal.Rehearsal,
-) error {
-	err := j.openComparison(ctx, connect)
-	if err != nil {
-		return err
-	}
+	ctx context.Context, connect func(context.Context) (*execution.Session, error), whole *pgx.Conn, rehearsed *rehearsal.Rehearsal, early *earlyStaging,
+) (err error) {
 	timeout := max(minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
+	open := sync.OnceValue(func() error { return j.openComparison(ctx, connect) })
+	stage := func() (digests, error) {
+		err := open()
+		if err != nil {
+			return nil, err
+		}
+		return j.computeStagedDigests(ctx, timeout)
+	}
 	var expected digests
 	var rehearsedError error
 	var reading panics.WaitGroup
 	reading.Go(func() { expected, rehearsedError = j.computeRehearsedDigests(ctx, whole, rehearsed) })
-	staged, err := j.computeStagedDigests(ctx, timeout)
+	staged := early.waitForDigests(j, timeout)
+	if staged == nil {
+		staged, err = stage()
+	}
 	reading.Wait()
 	if err != nil || rehearsedError != nil {
 		return errors.Join(err, rehearsedError)
 	}
 	differences := expected.listDifferences(staged)
 	if slices.ContainsFunc(differences, func(differing feature) bool { return differing.mayBeGenerated }) {
-		repeated, err := j.computeStagedDigests(ctx, timeout)
+		repeated, err := stage()
 		if err != nil {
 			return err
 		}
