@@ -1,0 +1,57 @@
+# The cost of a rehearsal
+
+## Problem
+
+A rehearsal should take at most 1.5 times as long as its file on a branch. An update of 1 million accounts took 24 s, of which the statement
+needs 8 to 9 s. That is the roofline, because one backend runs the file as written. 150 single-row updates took 11 s.
+
+The figures are from four cores of a busy 32-core machine, with one node, PostgreSQL 18.6 and all files on tmpfs. A tracer in the server timed
+each query. They are single runs unless stated, and two equal runs differed by up to 30%.
+
+## Each change by itself
+
+| Phase | Proposal | Before, s | After, s | Change |
+| --- | --- | --- | --- | --- |
+| Statement with its capture, and a check | Update, 1 million | 14.0 | 8.4 to 9.6 | Typed capture |
+| Rows for the overwrite rule | The same | 2.6 | 0.8 to 1.2 | Stamped rows are not printed |
+| Digest for a plan in place | The same | 3.3 | 0 | The strategy is chosen first |
+| Ages of rows | The same | 0.9 | 0.4 | Measured once |
+| Comparison, after the file's end | The same | 2.4 | 0.4 | It stages beside the file |
+| Statement, check and effect | Credit, 50,000 | 2.4 | 1.0 to 1.8 | Typed capture of partitions |
+| Verification of a plan that then loses | The same | 7.6 | 0 | A view's repair has an estimate before it is measured |
+| Verification for conflicts that do not occur | The same | 4.7 | 0 | Left to the landing |
+| Second timing | The same | 1.5 | 0 | Omitted if the first shows warm caches |
+| Plan for `shadow` | 150 updates | 8.6 | 0 | Omitted: its last repair would run all statements in the fence |
+| Analysis of 40 steps | The same | 1.1 | 0 | Omitted for steps under 0.5 ms |
+
+## Typed capture
+
+| For one image of nine columns | µs a row |
+| --- | --- |
+| `record_out` alone, without the loop that builds chunks | 0.73 |
+| `record_send` | 0.51 |
+| A temporary table with one composite column | 0.78 |
+| `INSERT` into an existing temporary table | 0.38 |
+| **`CREATE TEMPORARY TABLE AS`** | 0.27 |
+| Reading that table | 0.10 |
+
+Only rehearsals use it. A landing prints its rows anyway, for the row log, and would write the primary's catalogs for each statement. The
+evidence adds the cost of the landing's capture to each step's time.
+
+A partition tree needs a statement trigger on its root, and transition tables do not say in which partition a row is. The partition constraints
+give that, and are evaluated only for the rows that are printed. A table for each partition would need one scan for each.
+
+The row trigger, at about 12 µs a row, remains for writes by triggers and functions, tables that several statements write, rows that can move
+between partitions, partition keys with a user's function, and cascades that reach a table twice.
+
+**Wrong guess.** I expected the overwrite rule to need no rows of `SET points = points + 1`. A trigger sets `updated_at`, so the server parsed all of them to find
+that each was a current time. Two aggregates over the typed tables now show that.
+
+**Failed.** Printing through two set-returning functions, one result row for each write, took 5 s instead of 2.6: both spilled to disk before the first
+row was sent. A recursive query over tuple ID ranges sends chunks while the server parses.
+
+## Staging beside the file
+
+The plan for `shadow` takes counts and times from the rehearsal. The early plan assumes that all are large, and its digests count only if the final plan
+has the same SQL. It starts once the file has run for `min_duration` and still writes WAL. It is not used if the plan calls `nextval`, because a check
+for consecutive identifiers would see the gaps. A credit therefore still compares afterwards: 11 s after 33 s.
