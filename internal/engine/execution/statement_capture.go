@@ -43,9 +43,11 @@ func (t *Transaction) queueStatementCapture(batch *pgx.Batch, part Part) (queueR
 	// A landing captures the rows of alwaysTypedOIDs one by one, so chunks could not have their partitions or predict their time.
 	var textOIDs, typedOIDs, alwaysTypedOIDs []uint32
 	for _, table := range t.program.listBulkTables(part) {
-		isTyped := t.options.MinTypedRowCount > 0 && part.SQL == "" && t.program.allowsTypedCapture(table)
+		allowsChunks := t.program.allowsChunks(table)
+		isTyped := t.options.MinTypedRowCount > 0 && part.SQL == "" && t.program.allowsTypedCapture(table) &&
+			(allowsChunks || !slices.Contains(t.smallStatementIndexes, part.Step.Index))
 		t.hasTypedCapture = t.hasTypedCapture || isTyped
-		switch allowsChunks := t.program.allowsChunks(table); {
+		switch {
 		case isTyped && allowsChunks:
 			typedOIDs = append(typedOIDs, table.OID)
 		case isTyped:

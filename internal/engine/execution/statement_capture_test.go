@@ -12,6 +12,8 @@ import (
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
@@ -119,6 +121,27 @@ func TestTypedCaptureOfCascadesEqualsRowCapture(t *testing.T) {
 		assert.Equal(t, expected.Effects, actual.Effects)
 		assert.Equal(t, expected.baseline, actual.baseline)
 		assert.Equal(t, formatWrites(expected.RowWrites), formatWrites(actual.RowWrites))
+	}
+}
+
+func TestRehearsalOfASmallStatementCreatesNoCaptureTable(t *testing.T) {
+	t.Parallel()
+	session := connectRunner(t, installtest.NewDatabase(t, partitionedCaptureSchema))
+	const insert = `INSERT INTO entries SELECT n, 'fee' FROM `
+	for source, isTyped := range map[string]bool{
+		insert + `generate_series(1001, 1010) n`:                      false,
+		insert + `generate_series(1001, 1500) n`:                      true,
+		`CREATE TEMP TABLE ids AS SELECT 1001 AS n;` + insert + `ids`: true,
+		`INSERT INTO notes SELECT generate_series(1, 500)`:            false,
+		`INSERT INTO notes SELECT generate_series(1, 5000)`:           true,
+	} {
+		file, err := proposal.Parse([]byte(source))
+		require.NoError(t, err)
+		_, err = rehearsal.Run(t.Context(), session, file, acceptEffect, func(*rehearsal.Rehearsal) error {
+			assert.Equal(t, isTyped, pgtest.QueryValue[string](t, session.GetConnection(), typedTablesSQL) != "", source)
+			return nil
+		})
+		require.NoError(t, err)
 	}
 }
 

@@ -66,6 +66,8 @@ type Transaction struct {
 	observations
 	// hasTypedCapture is true once any statement has been queued with typed capture.
 	hasTypedCapture bool
+	// smallStatementIndexes is the result of FindSmallStatements.
+	smallStatementIndexes []int
 	// isRestored is true from Restore to the next QueueParts.
 	isRestored bool
 	audit      audit

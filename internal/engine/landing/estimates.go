@@ -74,7 +74,13 @@ func (l *Landing) recordShadowConflicts(conflicts []model.Conflict, rate float64
 }
 
 // RecordShadowFailure counts an attempt on shadow tables that other sessions ended.
-func (l *Landing) RecordShadowFailure() { l.load.ShadowFailureCount++ }
+func (l *Landing) RecordShadowFailure() {
+	l.load.ShadowFailureCount++
+	if !l.shadowFailedAt.IsZero() {
+		l.load.ShadowRetryDuration += time.Since(l.shadowFailedAt)
+	}
+	l.shadowFailedAt = time.Now()
+}
 
 // RuleOutShadow keeps later plans in place, because staging met obstacle.
 func (l *Landing) RuleOutShadow(obstacle *model.Refusal) {

@@ -73,6 +73,8 @@ type Landing struct {
 	keepsOrder  bool
 	rowLocks    []execution.RowLock
 	updatedKeys []execution.UpdatedKeys
+	// shadowFailedAt is the time of the last failed attempt on the current shadow tables, or zero.
+	shadowFailedAt time.Time
 
 	// isPrepared is true from Prepare to the next attempt.
 	isPrepared bool
@@ -186,7 +188,12 @@ func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
 func (l *Landing) IsEvidenceOutdated() bool { return l.keepsOrder }
 
 // SetStaged tells the planner whether shadow tables exist.
-func (l *Landing) SetStaged(isStaged bool) { l.load.IsStaged = isStaged }
+func (l *Landing) SetStaged(isStaged bool) {
+	l.load.IsStaged = isStaged
+	if !isStaged {
+		l.shadowFailedAt = time.Time{}
+	}
+}
 
 // Prepare implements Workspace. It verifies the plan, and scans the views that it needs.
 func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {

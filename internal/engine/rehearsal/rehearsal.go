@@ -187,7 +187,10 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	program.Dependencies.IsOpaque = analysis.IsOpaque()
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
 	program.CascadeWriters = analysis.ListCascadeWriters()
-	err = transaction.StartTrace(ctx, analysis)
+	err = transaction.FindSmallStatements(ctx)
+	if err == nil {
+		err = transaction.StartTrace(ctx, analysis)
+	}
 	if err != nil {
 		return nil, err
 	}
