@@ -121,7 +121,7 @@ func describeMissingProposal(id string) string {
 type ListOptions struct {
 	// States restricts the list. Empty means all states.
 	States []model.State
-	// Title is a part of the title, and Submitter a whole name. Letter case is ignored.
+	// Title is a part of the title, or an ID. Submitter is a whole name, or its part before @. Letter case is ignored.
 	Title     string
 	Submitter string
 	// Table is a table that the rehearsal wrote, with or without its schema.

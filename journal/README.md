@@ -49,6 +49,7 @@ Each file records one design decision: the problem, every option with its measur
 - [recorded-branches](recorded-branches.md): Recording a client's work on a branch
 - [recorded-replay](recorded-replay.md): A recorded file is replayed at its branch point
 - [rehearsal-cost](rehearsal-cost.md): The cost of a rehearsal
+- [revisions](revisions.md): Revisions of a change
 - [row-images](row-images.md): Row images
 - [row-values](row-values.md): Storing row values
 - [runner-sessions](runner-sessions.md): Making a runner's session equal a login as its role

@@ -48,6 +48,8 @@ type Proposal struct {
 	Strategy Strategy `json:"strategy"`
 	// Progress says what an open proposal is waiting for.
 	Progress string `json:"progress,omitempty"`
+	// Paused is true while a principal has suspended the landing.
+	Paused bool `json:"paused,omitempty"`
 	// Version increases with every change of this record.
 	Version int64 `json:"version"`
 
@@ -85,8 +87,8 @@ type Proposal struct {
 	// ValuesRemoved is true once rows, payloads and error details have expired or
 	// were forgotten. Source is then empty if it was forgotten or generated from rows.
 	ValuesRemoved bool `json:"values_removed,omitempty"`
-	// Paused is true while a principal has suspended the landing.
-	Paused bool `json:"paused,omitempty"`
+	// SuccessorIDs has the open proposals whose AfterID is this one.
+	SuccessorIDs []string `json:"successor_ids,omitempty"`
 	// Duplicates, in an open proposal, has the newest others with the same file that are open or have landed.
 	Duplicates []Duplicate `json:"duplicates,omitempty"`
 

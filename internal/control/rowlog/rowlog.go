@@ -135,31 +135,3 @@ func (t *Table) FormatRowKey(row model.Row) string {
 	}
 	return FormatKey(t.Key, values)
 }
-
-// MatchesKey reports whether key describes row. It is the whole key, as "a=1, b=x" or as "1, x", or a list
-// of which each element is the value of a key column, or "column=value" for any column. Letter case,
-// and spaces and quotes around a name or a value, are ignored.
-func (t *Table) MatchesKey(row model.Row, key string) bool {
-	values, hasKey := GetValues(row, t.Key)
-	if hasKey && (key == FormatKey(t.Key, values) || key == strings.Join(values, ", ")) {
-		return true
-	}
-	isEqual := func(typed, actual string) bool {
-		return strings.EqualFold(strings.Trim(typed, ` '"`), strings.TrimSpace(actual))
-	}
-	matchesElement := func(element string) bool {
-		name, typed, isNamed := strings.Cut(element, "=")
-		for column, value := range row {
-			if value != nil && (isNamed && isEqual(name, column) && isEqual(typed, *value) || slices.Contains(t.Key, column) && isEqual(element, *value)) {
-				return true
-			}
-		}
-		return false
-	}
-	elements := strings.Split(key, ",")
-	// Values without names are in the order of the key.
-	if len(elements) == len(values) && len(values) > 1 && !strings.Contains(key, "=") {
-		return slices.EqualFunc(elements, values, isEqual)
-	}
-	return matchesElement(key) || !slices.ContainsFunc(elements, func(element string) bool { return !matchesElement(element) })
-}

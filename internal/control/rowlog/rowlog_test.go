@@ -59,7 +59,7 @@ func TestFieldsThatTheRehearsalHasAreNotStoredAgain(t *testing.T) {
 
 func TestKeyMatchesWithOrWithoutColumnNames(t *testing.T) {
 	t.Parallel()
-	table := rowlog.Table{Key: []string{"a", "b"}}
+	table := rowlog.Table{Columns: []string{"a", "b", "c"}, Key: []string{"a", "b"}}
 	for key, expected := range map[string]bool{
 		"a=1, b=x": true, "a=1,b=x": true, "1,x": true, "1, x": true, "x,1": false,
 		"1": true, " A = '1' ": true, "b=X,a=1": true, "c=7": true, "7": false, "a=1,b=y": false,

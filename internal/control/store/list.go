@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,7 +20,7 @@ var ErrInvalidCursor = errors.New("the cursor is not valid")
 // ProposalFilter selects a page of proposals. An empty field selects all.
 type ProposalFilter struct {
 	States []model.State
-	// Title is a part of the title, and Submitter a whole name. Letter case is ignored.
+	// Title is a part of the title, or an ID. Submitter is a whole name, or its part before @. Letter case is ignored.
 	Title     string
 	Submitter string
 	// Table is a table that the first rehearsal wrote, with or without its schema.
@@ -35,13 +36,15 @@ type ProposalFilter struct {
 }
 
 // searchCondition matches the table name in $6 as it is, and in each schema with or without its quotes.
+// $9 is $4 in lower case, because a database with the locale C converts only ASCII letters.
 const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END AND ($8 = '' OR change_key = $8)
-	AND ($4 = '' OR strpos(lower(title), lower($4)) > 0) AND ($5 = '' OR lower(submitter) = lower($5))
+	AND ($4 = '' OR id = $4 OR strpos(lower(title), lower($4)) > 0 OR strpos(lower(title), $9) > 0)
+	AND ($5 = '' OR lower($5) IN (lower(submitter), lower(split_part(submitter, '@', 1))))
 	AND ($6 = '' OR id = ANY (ARRAY(
 	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
 	    ?| ($6::text || ARRAY(
 	      SELECT DISTINCT pgland.format_table_name(nspname, table_name)
-	      FROM pg_catalog.pg_namespace, unnest(ARRAY[$6, replace($6, '"', '')]) spelling,
+	      FROM pg_catalog.pg_namespace, unnest(ARRAY[$6, replace($6, '"', '')] || ARRAY(SELECT relname::text FROM pg_catalog.pg_class WHERE lower(relname) = lower($6))) spelling,
 	        unnest(ARRAY[spelling, CASE WHEN starts_with(spelling, nspname || '.') THEN substr(spelling, length(nspname) + 2) ELSE spelling END]) table_name)))))`
 
 // Each of these queries returns the $3 proposals with the highest position below $2.
@@ -78,7 +81,8 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		source = byVerdictQuery
 	}
 	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`,
-		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID, filter.ChangeKey)
+		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID, filter.ChangeKey,
+		strings.ToLower(filter.Title))
 	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
 		err = row.scanProposal(cipher, source, &row.position)
 		return row, err

@@ -31,7 +31,9 @@ const (
 		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,
 		CASE WHEN p.series_id IS NOT NULL THEN jsonb_build_object('series_id', p.series_id, 'number', p.part_number) END, coalesce(p.reverts_id, ''),
 		coalesce((SELECT id FROM pgland.proposals undo JOIN pgland.verdicts ON proposal_id = id WHERE reverts_id = p.id AND undo.state = 'landed' AND confirmed), ''),
-		pgland.describe_revision(p.change_key, p.revision_number), p.ticket_url`
+		pgland.describe_revision(p.change_key, p.revision_number), p.ticket_url,
+		v.proposal_id IS NULL AND EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id),
+		EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.series_id)`
 	summaryJoins = ` LEFT JOIN pgland.verdicts v ON v.proposal_id = p.id
 		LEFT JOIN pgland.rehearsals r ON r.proposal_id = p.id AND r.number = 1 `
 )
@@ -47,10 +49,11 @@ type proposalRow struct {
 func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extraColumns ...any) error {
 	var hasUnconfirmedRehearsal bool
 	var hasOpenPredecessor bool
+	var isSeriesPaused bool
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
-		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID, &p.Revision, &p.TicketURL,
+		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID, &p.Revision, &p.TicketURL, &p.Paused, &isSeriesPaused,
 	}, extraColumns...)...)
 	switch {
 	case p.hasUnconfirmedVerdict && p.LandRequested:
@@ -62,6 +65,8 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 		p.Deadline = time.Time{}
 	case p.LandRequested && p.NeedsApproval():
 		p.Progress = approvalProgress
+	case isSeriesPaused && p.State == model.StateRehearsed:
+		p.Progress = "its series is paused"
 	case hasOpenPredecessor && (p.LandRequested || p.State == model.StateQueued):
 		p.Progress = "waiting for proposal " + p.AfterID
 	}
@@ -121,7 +126,8 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 	var landedRange string
 	err = row.scanProposal(cipher, s.pool.QueryRow(ctx, `
 		SELECT `+summaryColumns+`, p.drift_max_count, v.confirmed IS TRUE AND v.retained_since IS NULL,
-		  v.proposal_id IS NULL AND EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id),
+		  (SELECT array_agg(id ORDER BY sequence_number) FROM pgland.proposals
+		   WHERE after_id = p.id AND series_id IS NULL AND coalesce(after_id, series_id) IS NOT NULL AND state IN ('queued', 'rehearsing', 'rehearsed')),
 		  p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
 		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
 		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
@@ -131,7 +137,7 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END,
 		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, ''), `+duplicatesColumn+`
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
-		&row.DriftMaxCount, &row.ValuesRemoved, &row.Paused,
+		&row.DriftMaxCount, &row.ValuesRemoved, &row.SuccessorIDs,
 		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
 		&landedRange, &row.Duplicates)
 	if errors.Is(err, pgx.ErrNoRows) {

@@ -164,6 +164,7 @@ func matchesTable(qualifiedName, name string) bool {
 
 func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*model.RowPage, error) {
 	page := &model.RowPage{Stage: l.stage, Rows: []model.RowWrite{}, Columns: map[string][]string{}}
+	var searchedTables []*rowlog.Table
 	for index, write := range l.writes {
 		table := write.Table
 		isSelected := slices.Contains(tables, table.Name)
@@ -172,6 +173,9 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 		}
 		if !isSelected || !table.IsReadable || index < firstIndex || page.NextCursor != "" {
 			continue
+		}
+		if !slices.Contains(searchedTables, table) {
+			searchedTables = append(searchedTables, table)
 		}
 		change, err := write.Parse()
 		switch {
@@ -188,7 +192,25 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 			})
 		}
 	}
+	if len(page.Rows) == 0 && len(searchedTables) > 0 && firstIndex == 0 && len(page.HiddenTables) == 0 {
+		return page, checkSearchedColumns(searchedTables, key)
+	}
 	return page, nil
+}
+
+// checkSearchedColumns returns an error if key names a column that none of tables has.
+func checkSearchedColumns(tables []*rowlog.Table, key string) error {
+	unknownColumn := rowlog.FindUnknownColumn(tables, key)
+	if unknownColumn == "" {
+		return nil
+	}
+	var columns []string
+	for _, table := range tables {
+		columns = append(columns, table.ListParsedColumns()...)
+	}
+	slices.Sort(columns)
+	return newProblem(model.ErrorInvalidRequest, "no written table has a column %.200q, and no row has that key", unknownColumn).
+		setHint("The columns are: " + strings.Join(slices.Compact(columns), ", ") + ".")
 }
 
 func exportRows(ctx context.Context, current *call, input *RowFilterInput) (*csvOutput, error) {

@@ -65,6 +65,10 @@ func formatListedState(proposal model.Proposal) string {
 	switch {
 	case proposal.HasLandedParts() && proposal.State == model.StateRefused:
 		return "refused (series, partly landed)"
+	case proposal.Paused && proposal.Series != nil:
+		return string(proposal.State) + " (paused series, not atomic)"
+	case proposal.Paused:
+		return string(proposal.State) + " (paused)"
 	case proposal.Series != nil:
 		return string(proposal.State) + " (series, not atomic)"
 	case proposal.RevertedByID != "":

@@ -35,7 +35,7 @@ func TestRowsUndoAndSearch(t *testing.T) {
 	f.waitForText("subject: Refund\n", "Sorry!")
 	f.clickElement("#reject")
 	f.clickElement("#confirm")
-	f.waitForText("reason", "required")
+	f.waitForText("reason", "Enter a reason")
 	f.setValue("#reason", hostileText)
 	f.clickElement("#confirm")
 	f.waitForText("Refused: rejected", "rejected by grace@example.com")

@@ -1,6 +1,7 @@
 // The buttons of a proposal's page.
 
 import { callAPI } from "./api.js";
+import { describeDelay, describeRefusalScope } from "./dependencies.js";
 import { confirmAction, element } from "./dom.js";
 import { formatName, hasVerdict, needsApproval } from "./format.js";
 import { hasStoredRows, summarizeResult } from "./result.js";
@@ -28,6 +29,9 @@ const refusalReasons = { cancel: "cancelled", reject: "rejected" };
 async function runAction(id, name, query) {
   if (name === "undo") {
     return submitUndo(id);
+  }
+  if (name === "reject" && !query.reason.trim()) {
+    throw new Error("Enter a reason for the author.");
   }
   const { state, reason } = await callAPI("POST", `/v1/proposals/${id}/${name}`, query);
   if (name === "forget") {
@@ -65,23 +69,25 @@ export function createActions(proposal, identity) {
   }
   const isPending = needsApproval(proposal);
   const summary = summarizeResult(proposal);
+  const delay = describeDelay(proposal);
+  const refusalScope = describeRefusalScope(proposal);
   return [
     createButton("cancel", "Cancel proposal", "danger", {
       title: "Cancel this proposal?",
-      text: proposal.series ? "No further part lands. The parts that have landed stay." : "It is refused, and can never land. Its author can submit the file again.",
+      text: proposal.series || proposal.part ? refusalScope : `It is refused, and can never land. Its author can submit the file again. ${refusalScope}`,
     }),
-    !isSubmitter(proposal, identity) && createButton("reject", "Reject", "danger", { title: "Reject this proposal?", text: "It is refused, and its author sees your reason." }),
+    !isSubmitter(proposal, identity) && createButton("reject", "Reject", "danger", { title: "Reject this proposal?", text: `It is refused, and its author sees your reason. ${refusalScope}` }),
     proposal.paused
       ? createButton("resume", "Resume", "plain", { title: "Resume this landing?", text: "It continues where it stopped." })
       : ["shadow", "series"].includes(proposal.strategy) && proposal.land_requested &&
         createButton("pause", "Pause", "plain", { title: "Pause this landing?", text: "A part or a swap that has begun can still commit. The proposal's deadline keeps running." }),
     !proposal.land_requested && createButton("land", isPending || !proposal.rehearsal ? "Request landing" : "Land", isPending ? "plain" : "primary", {
       title: "Land this proposal?",
-      text: `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
+      text: delay ? `${summary} ${delay}` : `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
     }),
     isPending && !isSubmitter(proposal, identity) && createButton("approve", proposal.land_requested ? "Approve and land" : "Approve", "primary", {
       title: "Approve this proposal?",
-      text: `${summary} ${proposal.paused ? "It is paused, and lands only after it is resumed." : proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once."}`,
+      text: `${summary} ${delay ?? (proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once.")}`,
     }, { review_hash: proposal.review_hash }),
   ];
 }

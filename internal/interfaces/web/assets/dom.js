@@ -144,6 +144,7 @@ export function confirmAction({ title, text, label, tone = "primary", input, act
     try {
       await action();
       dialog.close();
+      document.getElementById("status")?.focus({ preventScroll: true }); // The action can remove its own button.
     } catch (error) {
       const isOutcomeUnknown = error.status === 0 || error.status >= 500;
       replaceContent(errorText, error.message, isOutcomeUnknown && " The action may have taken effect. It is safe to repeat it.");

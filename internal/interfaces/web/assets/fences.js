@@ -8,7 +8,7 @@ const intervalMilliseconds = 5000;
 const fenceCount = 500;
 const longestCount = 5;
 const strategies = ["direct", "optimistic", "shadow"];
-const [width, height] = [1100, 340];
+const [width, height] = [Math.min(1100, innerWidth), 340];
 const plot = { left: 60, right: width - 16, top: 16, bottom: height - 32 };
 
 function createChart(fences, longestMilliseconds) {

@@ -1,6 +1,6 @@
 // Formats the values that several pages show.
 
-import { createBadge, element } from "./dom.js";
+import { createBadge, createProposalLink, element } from "./dom.js";
 
 export function formatCount(count) {
   return count.toLocaleString("en");
@@ -36,6 +36,14 @@ export function formatName(identifier) {
   return identifier.replaceAll("_", " ");
 }
 
+// formatHint shows the code spans of a hint as code, and the command that shows a proposal as a link to it.
+export function formatHint(hint) {
+  return hint.split(/`([^`]+)`/).map((text, index) => {
+    const id = /^pgland show ([a-z0-9]{12})$/.exec(text)?.[1];
+    return index % 2 === 0 ? text : id ? createProposalLink(id) : element("code", text);
+  });
+}
+
 export function getTitle(proposal) {
   return proposal.title || "Untitled proposal";
 }
@@ -49,13 +57,16 @@ export function hasVerdict(proposal) {
 }
 
 export function createStateBadge(proposal) {
+  if (proposal.paused && !needsApproval(proposal)) {
+    return createBadge("warning", "paused");
+  }
   switch (proposal.state) {
     case "landed":
       return createBadge("success", "landed");
     case "refused":
       return createBadge(proposal.reason === "cancelled" ? "neutral" : "danger", `refused: ${formatName(proposal.reason)}`);
     case "rehearsed":
-      return needsApproval(proposal) ? createBadge("warning", "needs approval") : createBadge("active", "ready to land");
+      return needsApproval(proposal) ? createBadge("warning", "needs approval") : createBadge("active", proposal.land_requested ? "waiting" : "ready to land");
     default:
       return createBadge("active", proposal.state);
   }

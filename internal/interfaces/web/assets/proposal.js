@@ -2,12 +2,13 @@
 
 import { createActions, findApprovalObstacle } from "./actions.js";
 import { callAPI, poll } from "./api.js";
+import { createDependenciesBanner, describeDelay, loadPredecessor } from "./dependencies.js";
 import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
-import { createStateBadge, createTime, describeApproval, formatDuration, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
+import { createStateBadge, createTime, describeApproval, formatDuration, formatHint, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createDuplicatesBanner, listReferenceFacts, loadDiffCard } from "./revisions.js";
-import { createSeriesBanner, createSeriesCard, describeRefusedWrites } from "./series.js";
+import { createSeriesBanner, createSeriesCard, describeRefusedWrites, describeSeriesProgress } from "./series.js";
 import { createTimelineCard } from "./timeline.js";
 
 const longPollMilliseconds = 5000;
@@ -16,14 +17,15 @@ const minPollIntervalMilliseconds = 100;
 const deliveryIntervalMilliseconds = 2000;
 const deliveryLimit = 20;
 
-function createOutcome(proposal, identity) {
+function createOutcome(proposal, identity, events) {
   const { verdict } = proposal;
+  const findActor = (action) => events.find((event) => event.action === action)?.actor;
   const createBanner = (tone, heading, ...lines) =>
     element(`div.banner.${tone}`, { id: "outcome" }, element("strong", heading), lines.map((line) => Boolean(line) && element("p", line)));
   if (verdict?.refusal) {
     const { reason, message, hint, line, sqlstate, table, keys, key_count: keyCount } = verdict.refusal;
     const facts = [line && `line ${line}`, sqlstate && `SQLSTATE ${sqlstate}`, table, keys && formatKeys(keys, keyCount)].filter(Boolean);
-    return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. ${describeRefusedWrites(proposal)}`, message, facts.join(" · "), hint);
+    return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. ${describeRefusedWrites(proposal)}`, message, facts.join(" · "), hint && formatHint(hint));
   }
   if (verdict) {
     return createBanner("success", "Landed, and confirmed on a majority of the database nodes.",
@@ -33,13 +35,20 @@ function createOutcome(proposal, identity) {
   if (needsApproval(proposal)) {
     const obstacle = findApprovalObstacle(proposal, identity);
     return createBanner("warning", `Waiting for ${obstacle ? "approval by another person" : "your approval"}. Nothing is written yet.`,
-      `${summarizeResult(proposal)}${proposal.paused ? " It is paused." : proposal.land_requested ? " It lands as soon as it is approved." : ""}`,
+      `${summarizeResult(proposal)} ${describeDelay(proposal) ?? (proposal.land_requested ? "It lands as soon as it is approved." : "")}`,
+      findActor("approved") && `The approval by ${findActor("approved")} no longer counts, because their token has expired, was revoked or has lost access.`,
       obstacle && `You cannot approve it, because ${obstacle}.`);
   }
   if (proposal.state === "rehearsed" && !proposal.land_requested) {
-    return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal));
+    return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal), describeDelay(proposal));
   }
-  return createBanner("active.running", `In progress: ${proposal.state}`, proposal.progress);
+  if (proposal.paused) {
+    return createBanner("warning", findActor("paused") ? `Paused by ${findActor("paused")}.` : "Paused.", describeSeriesProgress(proposal), proposal.progress);
+  }
+  if (proposal.state === "rehearsed") {
+    return createBanner("active", "Waiting. Nothing is written yet.", describeDelay(proposal) ?? proposal.progress);
+  }
+  return createBanner("active.running", `In progress: ${proposal.state}`, describeSeriesProgress(proposal), proposal.progress);
 }
 
 function createRiskBanner(proposal) {
@@ -85,17 +94,23 @@ function pollDeliveries(container, id, identity) {
   });
 }
 
+// getRenderKey includes what can change without a new version of the proposal.
+function getRenderKey({ version, state, progress, approval, predecessor, successor_ids: successorIDs, duplicates }) {
+  return JSON.stringify([version, state, progress, approval, predecessor?.version, successorIDs, duplicates]);
+}
+
 export async function showProposal(content, identity) {
   const path = `/v1${location.pathname}`;
   const [heading, outcome, diff, source, report, deliveries, sidebar] = [
-    element("div.heading"), element("div", { "aria-live": "polite" }), element("div"), element("div"), element("div"), element("div"), element("aside"),
+    element("div.heading"), element("div", { id: "status", tabindex: -1, "aria-live": "polite" }), element("div"), element("div"), element("div"), element("div"), element("aside"),
   ];
   replaceContent(content, heading, outcome, element("div.columns", element("div", diff, source, report, deliveries), sidebar));
 
   let shown;
   await poll(minPollIntervalMilliseconds, async () => {
     const proposal = await callAPI("GET", path, shown && { version: shown.version, wait_ms: longPollMilliseconds });
-    if (proposal.version === shown?.version && proposal.state === shown.state) {
+    proposal.predecessor = await loadPredecessor(proposal);
+    if (shown && getRenderKey(proposal) === getRenderKey(shown)) {
       return true;
     }
     const { events } = await callAPI("GET", "/v1/audit-events", { proposal_id: proposal.id });
@@ -103,7 +118,7 @@ export async function showProposal(content, identity) {
     replaceContent(heading,
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
       element("div.actions", createActions(proposal, identity)));
-    replaceContent(outcome, createOutcome(proposal, identity), createSeriesBanner(proposal), createDuplicatesBanner(proposal), createRiskBanner(proposal));
+    replaceContent(outcome, createOutcome(proposal, identity, events), createDependenciesBanner(proposal), createSeriesBanner(proposal), createDuplicatesBanner(proposal), createRiskBanner(proposal));
     if (!shown?.rehearsal || hasVerdict(proposal)) { // The file can be large, and only the rehearsal and a refusal mark lines.
       replaceContent(source, createSourceCard(proposal));
     }

@@ -8,7 +8,7 @@ const intervalMilliseconds = 2000;
 
 // Each section is paged by itself, under the query parameter with its name.
 const sections = [
-  { name: "review", heading: "Waiting for a decision", states: ["rehearsed"], limit: 100, emptyText: "No proposal is waiting." },
+  { name: "review", heading: "Waiting for a decision or another proposal", states: ["rehearsed"], limit: 100, emptyText: "No proposal is waiting." },
   { name: "running", heading: "In progress", states: ["queued", "rehearsing", "sealing", "landing"], limit: 50, emptyText: "No proposal is in progress." },
   { name: "finished", heading: "Verdicts", states: ["landed", "refused"], order: "verdict", limit: 25, emptyText: "No proposal has a verdict yet." },
 ];
@@ -36,9 +36,11 @@ async function loadSection({ name, heading, states, order, limit, emptyText }) {
 }
 
 export function showQueue(content) {
-  setPageTitle("Queue");
+  const seriesID = new URLSearchParams(location.search).get("series");
+  setPageTitle(seriesID ? "Parts" : "Queue");
   const list = element("div.queue");
-  replaceContent(content, element("h1", "Queue"),
-    createFilterForm([["title", "Title"], ["table", "Table"], ["submitter", "Submitter"], ["state", "Any state", sections.flatMap(({ states }) => states)]]), list);
+  const form = createFilterForm([["title", "Title or ID"], ["table", "Table, by its whole name"], ["submitter", "Submitter"], ["state", "Any state", sections.flatMap(({ states }) => states)]]);
+  form.append(element("input", { type: "hidden", name: "series", value: seriesID ?? "" }));
+  replaceContent(content, element("h1", seriesID ? ["Parts of series ", createProposalLink(seriesID)] : "Queue"), form, list);
   return poll(intervalMilliseconds, async () => replaceContent(list, await Promise.all(sections.map(loadSection))));
 }

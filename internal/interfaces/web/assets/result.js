@@ -17,13 +17,17 @@ function countWrites(table) {
   return table.inserted + table.updated + table.deleted;
 }
 
+export function countResultWrites({ tables }) {
+  return (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
+}
+
 // summarizeResult states what an approval or a landing allows.
 export function summarizeResult(proposal) {
   if (!proposal.rehearsal) {
     return "It has no rehearsal yet.";
   }
   const { tables, effects, objects } = proposal.rehearsal.result;
-  const rowCount = (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
+  const rowCount = countResultWrites(proposal.rehearsal.result);
   const effectCount = (effects ?? []).reduce((sum, { count, reused_count: reusedCount = 0 }) => sum + count - reusedCount, 0);
   const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
     : proposal.series ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
@@ -31,7 +35,7 @@ export function summarizeResult(proposal) {
   const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
   const undoWarning = proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
-    : (tables ?? []).filter(({ samples }) => !samples).map(({ table }) =>
+    : (tables ?? []).filter(({ samples }) => !samples && !proposal.redacted).map(({ table }) =>
       ` No undo will be possible, because the role cannot read every row of ${table}, unless only triggers write it.`).join("");
   return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
 }
@@ -130,7 +134,7 @@ export function createRowsCard(proposal) {
   return result && createCard(["Rows", createSubtitle(origin)],
     result.tables?.length ? result.tables.map((table) => createTableReport(table, findRehearsed(table), proposal)) : element("p.empty", "No row is written."),
     result.objects?.map(createObjectReport),
-    hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, "All rows")));
+    hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, proposal.state === "refused" || proposal.series ? "All rows of the rehearsal" : "All rows")));
 }
 
 const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence" };
@@ -142,8 +146,9 @@ function createObjectReport({ kind, name, row_count: rowCount, next_value: nextV
 
 export function createChecksCard(proposal) {
   const result = proposal.series ? proposal.rehearsal?.result : getResult(proposal);
+  const createPassedBadge = () => (proposal.state === "refused" && result === proposal.rehearsal?.result ? createBadge("neutral", "passed in the rehearsal") : createBadge("success", "passed"));
   const createCheck = ({ name, passed, columns, failing_rows: rows }) => element("div.item",
-    element("h3", passed ? createBadge("success", "passed") : createBadge("danger", "failed"), element("code", name)),
+    element("h3", passed ? createPassedBadge() : createBadge("danger", "failed"), element("code", name)),
     rows && createValueTable(columns, rows.map((row) => element("tr", createCells(columns, row)))));
   return result && createCard(["Checks", proposal.series && createSubtitle("in the rehearsal; each part runs them again")], result.checks?.length ? result.checks.map(createCheck) : element("p.empty", "No check was run."));
 }

@@ -2,11 +2,16 @@
 
 import { createCard, createProposalLink, createTable, element } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { countResultWrites } from "./result.js";
 
 export function describeRefusedWrites({ series }) {
   return series?.landed_part_count
     ? `The rows and effects of ${formatQuantity(series.landed_part_count, "part")}${series.landed_keys ? `, for ${series.landed_keys},` : ""} are committed.`
     : "Nothing was written and no effect was sent.";
+}
+
+export function describeSeriesProgress({ series, rehearsal }) {
+  return series && rehearsal && `${formatCount(countResultWrites(series.landed))} of ${formatQuantity(countResultWrites(rehearsal.result), "rehearsed write")} committed.`;
 }
 
 export function createSeriesBanner({ series, part }) {
@@ -23,8 +28,8 @@ export function createSeriesCard({ id, series }) {
   }
   const createRow = (name, ...counts) => element("tr", element("td", element("code", name)), counts.map((count) => element("td", formatCount(count))));
   return createCard(`Committed so far: ${formatQuantity(series.landed_part_count, "part")}`,
-    createTable(["Table", "Inserted", "Updated", "Deleted"],
-      series.landed.tables.map(({ table, inserted, updated, deleted }) => createRow(table, inserted, updated, deleted)), "No row is written."),
+    element("div.counts", createTable(["Table", "Inserted", "Updated", "Deleted"],
+      series.landed.tables.map(({ table, inserted, updated, deleted }) => createRow(table, inserted, updated, deleted)), "No row is written.")),
     series.landed.effects.map(({ destination, count }) => element("p.page-links", `${formatQuantity(count, "effect")} released to ${destination}`)),
     element("p.page-links", element("a", { id: "parts", href: `/?series=${id}` }, "All parts")));
 }
