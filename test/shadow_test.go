@@ -172,8 +172,8 @@ func TestRehearsalSaysWhyNoStrategyFits(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, model.ReasonUnsupported, proposal.Reason)
 	require.Contains(t, proposal.Verdict.Refusal.Message, "the function random")
-	require.Contains(t, proposal.Verdict.Refusal.Message, "Shadow tables do not help")
-	require.Contains(t, proposal.Verdict.Refusal.Hint, "For shadow tables instead")
+	require.Contains(t, proposal.Verdict.Refusal.Message, "cannot be staged key by key")
+	require.Contains(t, proposal.Verdict.Refusal.Hint, "Write it as a plain UPDATE")
 	require.Equal(t, 2, proposal.Verdict.Refusal.Line)
 }
 

@@ -24,6 +24,7 @@ const (
 	StaleRead        = "PL010"
 	StaleCopy        = "PL020"
 	RangeConflict    = "PL021"
+	ForeignFunction  = "PL022"
 
 	RevisionLanded      = "PL040"
 	RevisionForbidden   = "PL041"

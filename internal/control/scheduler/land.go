@@ -298,7 +298,7 @@ func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.At
 	risk := current.inPlace.DescribeRisk()
 	if risk != nil {
 		refusal = risk
-		message = risk.Message + ". " + message
+		message = risk.Message + "\n" + message
 	}
 	refusal.Reason = model.ReasonContention
 	refusal.Message = message

@@ -17,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/model"
 )
 
 const (
@@ -95,14 +96,17 @@ func (p *planner) reviewRangeConflict(err error) error {
 	return &ContentionError{Kind: ContentionLock, Detail: err.Error()}
 }
 
-// adviseOnLockOrder returns a remedy for risk if the rules of this file contribute to it, or "".
-func (p *planner) adviseOnLockOrder(risk plan.Risk) string {
+// listLockOrderObstacles is listObstacles for the rules of this file.
+func (p *planner) listLockOrderObstacles(risk plan.Risk) []model.Refusal {
 	current := p.steps[risk.StepIndex]
 	switch {
 	case risk.Kind == plan.RiskFence && current.NeedsFence:
-		return " Every statement after LOCK runs in the fence. If the order of identifiers does not matter, move LOCK to the end of the change."
+		return []model.Refusal{{Message: "every statement after LOCK runs in the fence", Hint: "If the order of identifiers does not matter, move LOCK to the end of the change."}}
 	case risk.Kind == plan.RiskWaiter && slices.ContainsFunc(p.steps[risk.StepIndex+1:], func(later *step) bool { return later.mustFollowLocksOf(current) }):
-		return " No later statement runs before an explicit lock, or reads the clock before an update, so move that statement to the end if you can."
+		return []model.Refusal{{
+			Message: "no later statement may run before an explicit lock, or read the clock before an update",
+			Hint:    "Move this statement to the end of the change, or write now() for clock_timestamp() in the later ones.",
+		}}
 	}
-	return ""
+	return nil
 }

@@ -53,6 +53,10 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 	}
 	if isStatementError(err) {
 		a.evidence.QueueObstacle = "its updates cannot be queued: " + err.Error()
+		refusal, _ := errors.AsType[*model.Refusal](err)
+		if refusal != nil && refusal.SQLState == sqlstate.ForeignFunction {
+			a.evidence.QueueObstacle = refusal.Message + "\n" + refusal.Hint
+		}
 		return nil
 	}
 	if difference != "" {

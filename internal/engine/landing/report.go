@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -134,7 +135,6 @@ func (p *planner) DescribeRisk() *model.Refusal {
 	if risk.Hazard < minReportedHazard || p.program == nil {
 		return nil
 	}
-	current := p.steps[risk.StepIndex]
 	description, line := p.describeStep(risk.StepIndex)
 	refusal := &model.Refusal{Reason: model.ReasonContention, Line: line}
 	window := risk.Window.Round(time.Millisecond)
@@ -159,18 +159,60 @@ func (p *planner) DescribeRisk() *model.Refusal {
 			window, p.load.TransactionTimeout, description)
 		refusal.Hint = "Add an index for it, or split the change into several proposals."
 	}
-	refusal.Hint += p.adviseOnLockOrder(risk)
-	if current.rewrite.Obstacle != "" && !current.CanRepair {
-		refusal.Message += ". It cannot run key by key: " + current.rewrite.Obstacle
+	p.explainObstacles(refusal, risk)
+	return refusal
+}
+
+// explainObstacles adds to refusal why no other plan avoids risk. The first obstacle completes the
+// message's first line and gives the hint. Each other one is a further line.
+func (p *planner) explainObstacles(refusal *model.Refusal, risk plan.Risk) {
+	for index, obstacle := range p.listObstacles(risk) {
+		if index == 0 {
+			refusal.Message = obstacle.Message + ", so " + refusal.Message
+			refusal.Hint = cmp.Or(obstacle.Hint, refusal.Hint)
+		} else {
+			refusal.Message += strings.TrimSuffix("\nAlso, "+obstacle.Message+". "+obstacle.Hint, " ")
+		}
+	}
+}
+
+// plainStatementsHint is the remedy for procedural code that no plan can divide.
+const plainStatementsHint = "Replace the loop, function or trigger by statements for all rows at once, such as " +
+	"WITH updated AS (UPDATE ... RETURNING ...) INSERT ... SELECT ... FROM updated."
+
+// listObstacles returns a Message and a Hint for each thing that rules out a plan without risk, the most specific first.
+func (p *planner) listObstacles(risk plan.Risk) (obstacles []model.Refusal) {
+	current := p.steps[risk.StepIndex]
+	if !current.IsQuery {
+		index := risk.StepIndex
+		if current.isReplay {
+			index = p.program.Queue.LastIndex
+		}
+		statement := p.program.File.Statements[index]
+		suggestion := suggestUnbatchedStatement(statement.SQL)
+		if suggestion != "" {
+			obstacles = append(obstacles, model.Refusal{
+				Message: "all batches of a loop run in one transaction",
+				Hint:    fmt.Sprintf("Replace the DO block at line %d by this statement:\n%s", statement.Line, suggestion),
+			})
+		}
 	}
 	if p.evidence.QueueObstacle != "" {
-		refusal.Message += ". Its locks cannot be delayed: " + p.evidence.QueueObstacle
+		cause, hint, _ := strings.Cut(p.evidence.QueueObstacle, "\n")
+		obstacles = append(obstacles, model.Refusal{Message: cause, Hint: cmp.Or(hint, plainStatementsHint)})
+	} else if p.evidence.Queued != nil || p.evidence.Queue != nil {
+		obstacles = append(obstacles, model.Refusal{Message: "procedural code updates too many busy rows, or uses their changing values", Hint: plainStatementsHint})
+	}
+	obstacles = append(obstacles, p.listLockOrderObstacles(risk)...)
+	if current.rewrite.Obstacle != "" && !current.CanRepair {
+		obstacles = append(obstacles, model.Refusal{Message: "it cannot run key by key (" + current.rewrite.Obstacle + ")"})
 	}
 	if p.shadowObstacle != nil {
-		refusal.Message += ". Shadow tables do not help: " + p.shadowObstacle.Message
-		refusal.Hint += " For shadow tables instead: " + p.shadowObstacle.Hint
+		obstacles = append(obstacles, *p.shadowObstacle)
 	}
-	return refusal
+	// An obstacle without a remedy explains the least.
+	slices.SortStableFunc(obstacles, func(left, right model.Refusal) int { return min(len(right.Hint), 1) - min(len(left.Hint), 1) })
+	return obstacles
 }
 
 // findBusiestRows returns the table of the step's most recently written row, and its most

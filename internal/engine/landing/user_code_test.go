@@ -71,4 +71,31 @@ func TestQueueReplacesNoFunctionOfAnotherOwner(t *testing.T) {
 	require.NoError(t, err)
 	assert.Nil(t, rehearsed.Evidence.Queued)
 	assert.Contains(t, rehearsed.Evidence.QueueObstacle, "does not own function")
+	assert.Contains(t, rehearsed.Evidence.QueueObstacle, "\nHave an administrator run `pgland declare queueable 'public.count_note()'`")
+	f.Exec(t, `INSERT INTO pgland.declarations SELECT 'queueable', 'function', 'public.count_note()', oid, 0, pgland.compute_definition_digest(oid)
+		FROM pg_proc WHERE proname = 'count_note'`)
+	_, err = f.landWithQueue(insertNotesSQL, func() {})
+	require.NoError(t, err)
+}
+
+func TestQueueReplacesAFunctionOfAnotherOwnerThatEnforcesNoRule(t *testing.T) {
+	f := newFixture(t, "")
+	f.queuesUpdates = true
+	f.rewritesSteps = true
+	f.Exec(t, `CREATE FUNCTION post() RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE accounts SET balance = balance + 1 WHERE id = 1; RETURN 1; END';
+		CREATE FUNCTION refund() RETURNS int LANGUAGE sql AS 'SELECT POST()'`)
+	source := formatLoop(`PERFORM refund();`)
+	_, err := f.landWithQueue(source, func() { f.write(`UPDATE accounts SET balance = 100 WHERE id = 1`) })
+	require.NoError(t, err)
+	assert.Equal(t, "114", f.queryText(`SELECT balance FROM accounts WHERE id = 1`))
+	for _, definition := range []string{
+		`RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT refund()'`,
+		`RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE TG_ARGV[0]; END'`,
+		`RETURNS int RETURN refund()`,
+	} {
+		f.Exec(t, `DROP FUNCTION IF EXISTS enforce; CREATE FUNCTION enforce() `+definition)
+		rehearsed, err := f.rehearse(source)
+		require.NoError(t, err)
+		assert.Contains(t, rehearsed.Evidence.QueueObstacle, "does not own function", definition)
+	}
 }

@@ -123,11 +123,19 @@ func writePlan(output io.Writer, plan *model.Plan) {
 		rows = append(rows, []string{fmt.Sprintf("Line %d", step.Line), step.Description + " " + step.Method})
 	}
 	if plan.Risk != nil {
-		rows = append(rows, []string{"Risk", fmt.Sprintf("line %d: %s", plan.Risk.Line, plan.Risk.Message)})
+		addLines := func(name, text string) {
+			for line := range strings.Lines(text) {
+				rows = append(rows, []string{name, strings.TrimSuffix(line, "\n")})
+				name = ""
+			}
+		}
+		cause, details, _ := strings.Cut(plan.Risk.Message, "\n")
+		addLines("Risk", fmt.Sprintf("line %d: %s", plan.Risk.Line, cause))
+		addLines("Hint", plan.Risk.Hint)
 		if len(plan.Risk.Keys) > 0 {
 			rows = append(rows, []string{"Keys", formatKeys(plan.Risk.Keys, 0)})
 		}
-		rows = append(rows, []string{"Hint", plan.Risk.Hint})
+		addLines("Details", details)
 	}
 	WriteTable(output, "  ", rows)
 }
@@ -228,14 +236,20 @@ func writeRefusal(output io.Writer, refusal *model.Refusal, source string) {
 			fmt.Fprintf(output, "  %-*s%s\n", nameWidth, name, EscapeLines(value, strings.Repeat(" ", 2+nameWidth)))
 		}
 	}
-	writeField("Cause", refusal.Message)
+	cause, details, _ := strings.Cut(refusal.Message, "\n")
+	if refusal.Reason != model.ReasonContention && refusal.Reason != model.ReasonUnsupported {
+		cause = refusal.Message // The text of a user's error stays whole.
+		details = ""
+	}
+	writeField("Cause", cause)
+	writeField("Hint", refusal.Hint)
 	writeField("SQLSTATE", refusal.SQLState)
 	if refusal.Line > 0 {
 		writeField("Line "+strconv.Itoa(refusal.Line), cmp.Or(GetSourceLine(source, refusal.Line), "-"))
 	}
 	writeField("Table", refusal.Table)
 	writeField("Keys", formatKeys(refusal.Keys, refusal.KeyCount))
-	writeField("Hint", refusal.Hint)
+	writeField("Details", details)
 }
 
 // GetSourceLine returns line number lineNumber of source, counted from 1, escaped
