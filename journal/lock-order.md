@@ -60,6 +60,18 @@ The rule for each key had to guess to which row an identifier belongs. It missed
 The claim is one `nextval` with the distance as its increment, and a maximum that makes it fail once the sequence has entered the range. No rollback undoes it, so it
 is the swap's last statement. The costs are a gap in the sequence, and a stricter rule for clocks, which have no range.
 
+These are single runs on three cores of a busy machine, with one node, and 1,000 Zipf-distributed payments a second on 100,000 accounts. The role owned no function.
+
+| Proposal | Result, with its rehearsal |
+| --- | --- |
+| A credit of 5,000 accounts with ledger rows | Landed in place, 1 s |
+| A loop over 1,450 accounts that calls a posting function | Landed, 2 s |
+| 300 refunds through that function | Landed, 2 s |
+| 10,000 events after the update of a stream's row, beside 100 appends a second | Landed, and the consumer skipped none |
+| 2,500 of 5,000 wallets, by a function that stores the new balance | **Refused after 48 s.** The queue cannot repeat one iteration whose value has changed. |
+
+In the first three, each of 18,355 payments saw exactly the balance that the ledger gives in the order of its identifiers.
+
 ## Savepoints
 
 Repetitions on a branch share one `now()` only in a savepoint. A file that reads `xmin` or `xmax`, or has opaque code, instead repeats in a new

@@ -25,12 +25,16 @@ DECLARE
     WHERE refclassid = 'pg_class'::regclass AND refobjid = target));
   last_position numeric;
   step_count numeric;
+  remaining_count numeric;
 BEGIN
   PERFORM pg_sleep(sample_seconds);
   last_position := pgland.get_sequence_position(definition);
   -- The addend and the factor cover the sampling error.
   step_count := 2 * ((last_position - earlier_position) / definition.seqincrement + 2) * seconds / sample_seconds;
-  step_count := least(step_count, (max_value - last_position) / definition.seqincrement / 100);
+  remaining_count := (max_value - last_position) / definition.seqincrement;
+  -- A sample misses batch jobs, and the claims of other landings.
+  step_count := greatest(step_count, least(1000 * seconds, remaining_count / 10000));
+  step_count := least(step_count, remaining_count / 100);
   RETURN last_position + floor(greatest(step_count, 0)) * definition.seqincrement;
 END $$;
 
