@@ -34,7 +34,8 @@ var (
 	NoIncrementalReaders = registerKind("no-incremental-readers", objectTable, "No consumer finds its changed rows by xmin or by a timestamp.")
 	HarmlessLoginTrigger = registerKind("harmless-login-trigger", objectLoginTrigger, "Proposals are correct although it sees their runner as session_user.")
 	LockIndependent      = registerKind("lock-independent", objectFunction, "Its result does not depend on other sessions' locks.")
-	Queueable            = registerKind("queueable", objectFunction, "A landing may queue its updates although the proposal's role does not own it.")
+	// Only pgland.replace_functions reads this kind.
+	_ = registerKind("queueable", objectFunction, "A landing may queue its updates although the proposal's role does not own it.")
 )
 
 func registerKind(name string, objectType ObjectType, description string) Kind {

@@ -33,10 +33,6 @@ func checkExplicitLocks(rehearsed *rehearsal.Rehearsal) error {
 	return nil
 }
 
-func (p *plan) mayReadClock() bool {
-	return p.expected.isOutdated || slices.ContainsFunc(p.expected.Footprint.Uses, func(group footprint.UseGroup) bool { return group.ReadsClock })
-}
-
 // mayGenerateUnderRowLock reports whether the current insert into target follows an update or a delete, and can generate ordered values.
 func (p *planner) mayGenerateUnderRowLock(target *table) bool {
 	return !target.isLocal && slices.ContainsFunc(p.tables, (*table).isModified) && slices.ContainsFunc(p.expected.Footprint.Uses, func(group footprint.UseGroup) bool {
