@@ -40,6 +40,7 @@ const (
 
 // host is the state of one call of Run.
 type host struct {
+	catalogs  catalogPrefetcher
 	config    Config
 	logger    *slog.Logger
 	url       string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -106,7 +107,9 @@ type server struct {
 // startServer returns an isolated server to which nobody can log in.
 func (h *host) startServer(ctx context.Context, reservation *replica.Reservation) (*server, error) {
 	startedAt := time.Now()
-	clone, err := reservation.Start()
+	var prefetchers sync.WaitGroup
+	defer prefetchers.Wait()
+	clone, err := reservation.Start(func(dataDirectory string) { h.catalogs.startPrefetch(&prefetchers, dataDirectory) })
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +119,9 @@ func (h *host) startServer(ctx context.Context, reservation *replica.Reservation
 	go func() { initialBytes <- h.storage.GetSize(clone.DataDirectory) }()
 	if started.database, err = h.getDatabaseName(); err == nil {
 		err = started.isolate(ctx)
+	}
+	if err == nil {
+		err = h.catalogs.updatePaths(ctx, started.admin)
 	}
 	if err == nil && clone.HasNetwork() && !h.config.AllowSharedNetwork {
 		err = checkNetworkCode(ctx, started.admin)

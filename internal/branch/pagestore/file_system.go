@@ -17,9 +17,12 @@ import (
 // cacheTimeout is long, because a volume changes only through the kernel.
 const cacheTimeout = 24 * time.Hour
 
+// linkTargetPrefix limits links to the descriptors of the process that follows them.
+const linkTargetPrefix = "/proc/self/fd/"
+
 // fileSystem answers the kernel's requests for a store. It leaves open, flush,
 // fsync and access unimplemented, so the kernel completes them by itself.
-// It has no links, so nothing in a volume leads outside.
+// Only the store's own user can create a link, so no other can make a volume lead outside.
 // Permissions are not checked: only a process that was given a volume can reach it.
 type fileSystem struct {
 	fuse.RawFileSystem
@@ -140,7 +143,7 @@ func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 	return fuse.OK
 }
 
-func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, out *fuse.EntryOut) fuse.Status {
+func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, linkTarget string, out *fuse.EntryOut) fuse.Status {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	parent := f.inodes[in.NodeId]
@@ -152,7 +155,8 @@ func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, out *
 	case parent.children[name] != nil:
 		return fuse.Status(syscall.EEXIST)
 	}
-	added := f.newInode(parent.volume, attributes{Mode: mode, UserID: in.Uid, GroupID: in.Gid, ModifiedAt: uint64(time.Now().Unix())})
+	added := f.newInode(parent.volume, attributes{Mode: mode, UserID: in.Uid, GroupID: in.Gid, Size: int64(len(linkTarget)), ModifiedAt: uint64(time.Now().Unix())})
+	added.linkTarget = linkTarget
 	parent.setChild(name, added)
 	f.fillEntry(added, out)
 	return fuse.OK
@@ -160,11 +164,23 @@ func (f *fileSystem) addInode(in *fuse.InHeader, name string, mode uint32, out *
 
 // Mknod also creates regular files. Create would add a request for each close.
 func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.addInode(&in.InHeader, name, in.Mode, out)
+	return f.addInode(&in.InHeader, name, in.Mode, "", out)
 }
 
 func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.addInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, out)
+	return f.addInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, "", out)
+}
+
+func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	if int(in.Uid) != syscall.Geteuid() || !strings.HasPrefix(target, linkTargetPrefix) {
+		return fuse.EPERM
+	}
+	return f.addInode(in, name, syscall.S_IFLNK|0o777, target, out)
+}
+
+func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	link, _ := f.getInode(in.NodeId)
+	return []byte(link.linkTarget), fuse.OK
 }
 
 // unlinkChild requires the mutex.

@@ -367,3 +367,15 @@ func TestFullDiskFailsOnlyTheVolumeThatLostAWrite(t *testing.T) {
 		return unix.Statfs(directory, &status) == nil && int64(status.Bavail)*status.Bsize > 4<<20
 	}, time.Minute, 10*time.Millisecond, "free slots must return their space to a full disk")
 }
+
+func TestLinkCanLeadOnlyToADescriptor(t *testing.T) {
+	t.Parallel()
+	client := startStore(t, t.TempDir())
+	require.NoError(t, client.Create("volume", ""))
+	link := filepath.Join(client.GetPath(pagestore.DefaultQueue, "volume"), "link")
+	assert.ErrorIs(t, os.Symlink(t.TempDir(), link), syscall.EPERM)
+	require.NoError(t, os.Symlink("/proc/self/fd/3/pg_wal", link))
+	target, err := os.Readlink(link)
+	require.NoError(t, err)
+	assert.Equal(t, "/proc/self/fd/3/pg_wal", target)
+}

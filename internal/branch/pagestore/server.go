@@ -104,7 +104,7 @@ func startServer(served *fileSystem) (_ *fuse.Server, mountDescriptor int, err e
 	}
 	const capabilities = fuse.CAP_WRITEBACK_CACHE | fuse.CAP_NO_OPENDIR_SUPPORT
 	server, err := fuse.NewServer(served, "/dev/fd/"+strconv.Itoa(device), &fuse.MountOptions{
-		ExtraCapabilities: capabilities, MaxBackground: maxBackgroundCount,
+		ExtraCapabilities: capabilities | fuse.CAP_CACHE_SYMLINKS, MaxBackground: maxBackgroundCount,
 		ExplicitDataCacheControl: true, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 		// After a panic, a lock may be held and reference counts may be wrong.
 		PanicHandler: func(cause any) fuse.Status { panic(cause) },

@@ -38,7 +38,7 @@ type attributes struct {
 	ModifiedAt uint64
 }
 
-// inode is a file, directory or socket. It has one name at most.
+// inode is a file, directory, symbolic link or socket. It has one name at most.
 type inode struct {
 	attributes
 	id uint64
@@ -46,6 +46,8 @@ type inode struct {
 	volume   *volume
 	pages    pageMap
 	children map[string]*inode
+	// linkTarget is in no clone or manifest.
+	linkTarget string
 	// listing caches the names of children, ordered by their IDs.
 	listing []string
 	// An unlinked inode keeps its pages until the kernel has no reference to it.

@@ -23,12 +23,12 @@ const (
 	// cloneTimeFactor times the duration of a clone is the least time between
 	// unrequested snapshots, so that they use a fifth of the disk's time at most.
 	cloneTimeFactor = 5
-	// snapshotIntervalBytes of WAL cause a snapshot, which bounds a new spare's replay.
+	// snapshotIntervalBytes of WAL cause a snapshot, which bounds a new spare's replay. See getIntervalBytes.
 	snapshotIntervalBytes = 32 << 20
 	snapshotPollInterval  = 100 * time.Millisecond
 	// A snapshot waits up to maxCatchUpDuration for the lag to fall to snapshotLagBytes.
 	maxCatchUpDuration = time.Second
-	snapshotLagBytes   = 128 << 10
+	snapshotLagBytes   = 2 << 20
 )
 
 // replayError means that the working copy could not be advanced.
@@ -116,6 +116,8 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		return err
 	}
 
+	stopWriteback := f.options.Storage.StartWriteback()
+	defer stopWriteback()
 	var minInterval, maxInterval time.Duration
 	for {
 		working, err := f.startStandby(ctx, options)
@@ -153,7 +155,7 @@ func (f *follower) waitForSnapshotTime(working *standby, completeLSN wal.LSN, mi
 	ctx := working.streamContext
 	for isRequested := false; !isRequested; {
 		end, _ := f.log.GetEnd()
-		if age := time.Since(working.startedAt); age >= minInterval && (age >= maxInterval || end.LSN > working.startLSN+snapshotIntervalBytes) {
+		if age := time.Since(working.startedAt); age >= minInterval && (age >= maxInterval || end.LSN > working.startLSN+f.getIntervalBytes()) {
 			break
 		}
 		select {
@@ -176,6 +178,14 @@ func (f *follower) waitForSnapshotTime(working *standby, completeLSN wal.LSN, mi
 	return nil
 }
 
+// getIntervalBytes returns the WAL that causes a snapshot. Each one halts replay, so they are rare unless a spare or the disk needs them.
+func (f *follower) getIntervalBytes() wal.LSN {
+	if f.options.SpareCount > 0 || f.isPaused.Load() {
+		return snapshotIntervalBytes
+	}
+	return max(snapshotIntervalBytes, f.getStepBytes()/2)
+}
+
 // requestSnapshot asks for a snapshot that includes lsn. Concurrent calls can
 // lower the request, so a caller repeats it for as long as it waits.
 func (f *follower) requestSnapshot(lsn wal.LSN) {
@@ -196,11 +206,11 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	if err := working.shutDown(ctx); err != nil {
 		return nil, 0, err
 	}
-	boundary, err := f.log.ReadBoundary(working.DataDirectory)
+	boundary, err := f.log.ReadBoundary(working.recoveryDirectory, working.lastSwitch)
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := errors.Join(wal.RemoveReplayedFiles(working.DataDirectory), os.Remove(working.LogPath)); err != nil {
+	if err := errors.Join(working.attachRecoveryFiles(), os.Remove(working.LogPath)); err != nil {
 		return nil, 0, err
 	}
 	stoppedAt := time.Now()

@@ -180,7 +180,8 @@ func (r *Replica) ReserveSnapshot() *Reservation {
 }
 
 // Start returns the Clone, which the caller destroys. It fails when replication stops.
-func (v *Reservation) Start() (_ *Clone, err error) {
+// It calls onVolume before the server accepts connections.
+func (v *Reservation) Start(onVolume func(dataDirectory string)) (_ *Clone, err error) {
 	ctx := v.follower.lifetime
 	defer func() {
 		if err != nil && ctx.Err() != nil {
@@ -188,12 +189,14 @@ func (v *Reservation) Start() (_ *Clone, err error) {
 		}
 	}()
 	if v.spare != nil {
+		onVolume(v.spare.DataDirectory)
 		return v.promoteStandby(ctx, v.spare.standby)
 	}
 	directory, origin, err := v.follower.cloneSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
+	onVolume(directory)
 	if origin.CompleteLSN >= v.Position.LSN {
 		return v.startSnapshot(ctx, directory, origin)
 	}
@@ -215,7 +218,7 @@ func (v *Reservation) promoteStandby(ctx context.Context, candidate *standby) (*
 
 // startSnapshot needs no recovery, because origin was promoted before it stopped.
 func (v *Reservation) startSnapshot(ctx context.Context, directory string, origin *snapshot) (*Clone, error) {
-	server, err := v.follower.launcher.newServer(directory, nil)
+	server, err := v.follower.launcher.newServer(directory, directory, nil)
 	if err != nil {
 		v.follower.launcher.removeVolume(directory)
 		return nil, err

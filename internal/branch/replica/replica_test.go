@@ -121,7 +121,7 @@ func (f *fixture) countItems(minLSN wal.LSN) (count int) {
 		require.NoError(f.t, f.ctx.Err())
 		time.Sleep(10 * time.Millisecond)
 	}
-	clone, err := reservation.Start()
+	clone, err := reservation.Start(func(string) {})
 	require.NoError(f.t, err)
 	defer clone.Destroy()
 	assert.GreaterOrEqual(f.t, clone.Position.LSN, minLSN)

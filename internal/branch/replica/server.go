@@ -20,6 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/base/process"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/branch/wal"
 )
 
 const (
@@ -166,6 +167,8 @@ type Server struct {
 	// profile and extraSettings are those in the server's configuration file.
 	profile       *profile
 	extraSettings postgres.Settings
+	// recoveryDirectory has pg_wal and pg_control. It is DataDirectory, or a result of detachRecoveryFiles.
+	recoveryDirectory string
 	// handle is the open data directory. Socket paths go through it, because
 	// they are limited to 107 bytes.
 	handle      *os.File
@@ -187,11 +190,16 @@ func resetConfiguration(directory string) (err error) {
 }
 
 // newServer opens a volume, and replaces its settings.
-func (l *launcher) newServer(directory string, extraSettings postgres.Settings) (*Server, error) {
+func (l *launcher) newServer(directory, recoveryDirectory string, extraSettings postgres.Settings) (*Server, error) {
 	server := &Server{Superuser: l.profile.Load().superuser, launcher: l, extraSettings: extraSettings, exited: make(chan struct{})}
 	server.DataDirectory = directory
+	server.recoveryDirectory = recoveryDirectory
 	server.LogPath = filepath.Join(directory, logName)
-	err := errors.Join(server.writeSettings(), postgres.GetAccount().TakeOwnership(filepath.Join(directory, "pg_wal")))
+	writtenDirectory := recoveryDirectory
+	if recoveryDirectory == directory {
+		writtenDirectory = filepath.Join(directory, wal.DirectoryName)
+	}
+	err := errors.Join(server.writeSettings(), postgres.GetAccount().TakeOwnership(writtenDirectory))
 	if err == nil {
 		server.handle, err = os.Open(directory)
 	}
@@ -225,6 +233,14 @@ func (s *Server) start(arguments ...string) error {
 		return err
 	}
 	defer release()
+	if s.recoveryDirectory != s.DataDirectory {
+		recoveryHandle, err := os.Open(s.recoveryDirectory)
+		if err != nil {
+			return err
+		}
+		defer recoveryHandle.Close()
+		command.ExtraFiles = []*os.File{recoveryHandle}
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	exited, err := process.Start(command)
 	if err != nil {

@@ -27,6 +27,8 @@ type standby struct {
 	startedAt time.Time
 	// limit is the end of the supplied WAL. It is set at the promotion if the standby streams.
 	limit wal.Position
+	// lastSwitch follows limit in the stream.
+	lastSwitch wal.Switch
 	// sender is nil unless the standby streams.
 	sender *wal.Sender
 	// streamContext ends when streaming has stopped, for any reason.
@@ -79,17 +81,15 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 	}
 
 	var err error
-	if origin := options.origin; origin != nil {
-		// A sender serves only the current timeline, so earlier ones are written as files.
-		result.startLSN = max(origin.Boundary.LSN, timeline.Begin, options.limit.LSN)
-		if _, err = f.log.WaitFor(ctx, timeline.Begin); err == nil {
-			err = f.log.WriteCheckpoint(options.directory, origin.Boundary, result.startLSN)
-		}
-	} else {
-		err = f.log.WriteSegments(options.directory, f.log.Layout.GetSegmentStart(options.backup.start), options.limit.LSN)
+	recoveryDirectory := options.directory
+	if options.isWorkingCopy {
+		recoveryDirectory, err = detachRecoveryFiles(options.directory)
 	}
 	if err == nil {
-		result.Server, err = f.launcher.newServer(options.directory, settings)
+		result.startLSN, err = f.writeInitialWAL(ctx, recoveryDirectory, options)
+	}
+	if err == nil {
+		result.Server, err = f.launcher.newServer(options.directory, recoveryDirectory, settings)
 	}
 	if err == nil {
 		err = errors.Join(lockTablespaces(options.directory), result.WriteFile("standby.signal", ""))
@@ -118,6 +118,20 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 		return nil, fmt.Errorf("start a standby: %w", err)
 	}
 	return result, nil
+}
+
+// writeInitialWAL fills the pg_wal of directory, and returns the position from which the standby can stream.
+func (f *follower) writeInitialWAL(ctx context.Context, directory string, options standbyOptions) (wal.LSN, error) {
+	if options.origin == nil {
+		return 0, f.log.WriteSegments(directory, f.log.Layout.GetSegmentStart(options.backup.start), options.limit.LSN)
+	}
+	// A sender serves only the current timeline, so earlier ones are written as files.
+	timelineBegin := f.log.History.GetCurrent().Begin
+	if _, err := f.log.WaitFor(ctx, timelineBegin); err != nil {
+		return 0, err
+	}
+	end := max(options.origin.Boundary.LSN, timelineBegin, options.limit.LSN)
+	return end, f.log.WriteCheckpoint(directory, options.origin.Boundary, end)
 }
 
 // startStreaming serves the Log to the standby until ctx ends or the server exits.
@@ -181,9 +195,9 @@ func (s *standby) waitForProgress(ctx context.Context, isSufficient func(wal.Pro
 // whole Log as of this call.
 func (s *standby) promote(ctx context.Context) (wal.LSN, error) {
 	if s.sender != nil {
-		s.limit = s.sender.Freeze()
+		s.limit, s.lastSwitch = s.sender.Freeze()
 		s.limit.LSN = max(s.limit.LSN, s.startLSN)
-		if err := s.waitForProgress(ctx, func(progress wal.Progress) bool { return progress.Flushed >= s.limit.LSN }); err != nil {
+		if err := s.waitForProgress(ctx, func(progress wal.Progress) bool { return progress.Flushed >= max(s.limit.LSN, s.lastSwitch.GetEnd()) }); err != nil {
 			return 0, err
 		}
 	}
@@ -194,11 +208,15 @@ func (s *standby) promote(ctx context.Context) (wal.LSN, error) {
 		return 0, err
 	}
 	s.stopStreaming()
-	promotion, err := wal.ReadPromotion(s.DataDirectory)
+	promotion, err := wal.ReadPromotion(s.recoveryDirectory)
 	if err != nil {
 		return 0, err
 	}
-	return promotion.Begin, errors.Join(s.log.CheckReplayEnd(promotion.Begin, s.limit.LSN), unlockTablespaces(s.DataDirectory))
+	if s.lastSwitch.Start != 0 && promotion.Begin != s.lastSwitch.NextSegment {
+		return 0, fmt.Errorf("replay ended at %s, expected the segment switch at %s", promotion.Begin, s.lastSwitch.Start)
+	}
+	replayEnd := cmp.Or(s.lastSwitch.Start, promotion.Begin)
+	return replayEnd, errors.Join(s.log.CheckReplayEnd(replayEnd, s.limit.LSN), unlockTablespaces(s.DataDirectory))
 }
 
 // lockTablespaces makes the replay of CREATE TABLESPACE fail. It would link to

@@ -26,7 +26,7 @@ type tuning struct {
 }
 
 var tunings = map[string]tuning{
-	storage.Pages: {replayBufferBytes: 64 << 20, maxTopUpBytes: 128 << 10, slowSnapshotDuration: 500 * time.Millisecond, syncInterval: 30 * time.Second},
+	storage.Pages: {replayBufferBytes: 16 << 20, maxTopUpBytes: 128 << 10, slowSnapshotDuration: 500 * time.Millisecond, syncInterval: 30 * time.Second},
 	// A btrfs snapshot is durable when it is created.
 	storage.Btrfs:   {spareCount: 2, replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second},
 	storage.Reflink: {spareCount: 2, replayBufferBytes: 1 << 30, maxTopUpBytes: 4 << 20, slowSnapshotDuration: 3 * time.Second, syncInterval: 5 * time.Minute},

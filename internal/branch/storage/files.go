@@ -31,6 +31,8 @@ func (fileDriver) Create(path string) error { return os.Mkdir(path, 0o700) }
 
 func (fileDriver) ExpectHeavyWrites(string) error { return nil }
 
+func (fileDriver) StartWriteback() (stop func()) { return func() {} }
+
 func (fileDriver) GetReusableBytes() int64 { return 0 }
 
 func (fileDriver) Failed() <-chan struct{} { return nil }

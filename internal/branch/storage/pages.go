@@ -62,6 +62,10 @@ func (d pageDriver) ExpectHeavyWrites(path string) error {
 	return errors.Join(os.Remove(path), d.linkVolume(path, pagestore.BulkQueue))
 }
 
+func (d pageDriver) StartWriteback() (stop func()) {
+	return d.client.StartWriteback(pagestore.BulkQueue)
+}
+
 func (d pageDriver) linkVolume(path string, queue pagestore.Queue) error {
 	target, err := filepath.Rel(filepath.Dir(path), d.client.GetPath(queue, d.getVolumeName(path)))
 	if err != nil {

@@ -60,10 +60,11 @@ const (
 	infoNoOperation        = 0x20
 	infoEndOfRecovery      = 0x90
 
-	shortDataMarker     = 255
-	longDataMarker      = 254
-	shortDataHeaderSize = 2
-	longDataHeaderSize  = 5
+	shortDataMarker      = 255
+	longDataMarker       = 254
+	shortDataHeaderSize  = 2
+	longDataHeaderSize   = 5
+	checkpointRecordSize = recordHeaderSize + shortDataHeaderSize + checkpointSize
 	// endOfRecoveryParentOffset locates PrevTimeLineID in xl_end_of_recovery.
 	endOfRecoveryParentOffset = recordHeaderSize + shortDataHeaderSize + 12
 
@@ -82,8 +83,8 @@ type Boundary struct {
 	PageMagic uint16 `json:"page_magic"`
 }
 
-// ReadBoundary inspects a copy that was promoted and then shut down cleanly.
-func (l *Log) ReadBoundary(dataDirectory string) (Boundary, error) {
+// ReadBoundary inspects a copy that was promoted and then shut down cleanly. It has replayed lastSwitch.
+func (l *Log) ReadBoundary(dataDirectory string, lastSwitch Switch) (Boundary, error) {
 	control, err := readControlFile(dataDirectory)
 	if err != nil {
 		return Boundary{}, err
@@ -93,13 +94,7 @@ func (l *Log) ReadBoundary(dataDirectory string) (Boundary, error) {
 		return Boundary{}, err
 	}
 	readSegment := func(buffer []byte, lsn LSN) error {
-		file, err := os.Open(filepath.Join(dataDirectory, "pg_wal", l.Layout.formatSegmentName(promotion.ID, lsn)))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		_, err = file.ReadAt(buffer, int64(lsn%LSN(l.Layout)))
-		return err
+		return l.readSegmentBytes(dataDirectory, promotion.ID, buffer, lsn)
 	}
 	offset := l.Layout.toStreamOffset(promotion.Begin)
 	record, magic := make([]byte, endOfRecoveryParentOffset+4), make([]byte, 2)
@@ -115,6 +110,10 @@ func (l *Log) ReadBoundary(dataDirectory string) (Boundary, error) {
 		Point:      Point{SystemID: l.History.SystemID, Timeline: l.History.Timelines[index], LSN: promotion.Begin},
 		LastRecord: LSN(byteOrder.Uint64(record[recordPreviousOffset:])),
 		PageMagic:  byteOrder.Uint16(magic),
+	}
+	if lastSwitch.Start != 0 {
+		boundary.LSN = lastSwitch.Start
+		boundary.LastRecord = lastSwitch.LastRecord
 	}
 
 	// A record that changes a page starts with a block reference, not with main data.
@@ -140,7 +139,6 @@ func (l *Log) WriteCheckpoint(dataDirectory string, boundary Boundary, end LSN) 
 	if err != nil {
 		return err
 	}
-	const checkpointRecordSize = recordHeaderSize + shortDataHeaderSize + checkpointSize
 	lastOffset := l.Layout.toStreamOffset(boundary.LastRecord)
 	checkpointOffset := lastOffset - alignLength(checkpointRecordSize)
 	checkpointLSN := l.Layout.toLSN(checkpointOffset)
@@ -167,7 +165,7 @@ func (l *Log) WriteCheckpoint(dataDirectory string, boundary Boundary, end LSN) 
 	history := l.History.dropAncestors(boundary.Timeline.ID)
 	segmentStart := l.Layout.GetSegmentStart(pagesStart)
 	return errors.Join(
-		removeFiles(dataDirectory, func(string) bool { return true }),
+		removeFiles(dataDirectory),
 		l.writeSegmentBytes(dataDirectory, history, l.formatPageHeader(boundary, segmentStart, 0), segmentStart),
 		l.writeSegmentBytes(dataDirectory, history, pages, pagesStart),
 		l.writeSegments(dataDirectory, history, boundary.LSN, end),
@@ -229,7 +227,7 @@ func (l *Log) formatPageHeader(boundary Boundary, pageStart LSN, continuedLength
 }
 
 func getControlPath(dataDirectory string) string {
-	return filepath.Join(dataDirectory, "global", "pg_control")
+	return filepath.Join(dataDirectory, ControlPath)
 }
 
 // readControlFile returns the pg_control of a cleanly stopped copy.

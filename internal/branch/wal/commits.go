@@ -13,9 +13,6 @@ const (
 	// commitFlagsOffset locates xl_xact_xinfo in the main data.
 	commitFlagsOffset       = 8
 	commitFlagApplyFeedback = 1 << 29
-
-	pageFlagsOffset           = 2
-	pageContinuedLengthOffset = 16
 )
 
 // HasRemoteApplyCommit reports whether pages, which begin at a page boundary, have the commit of a transaction with
@@ -23,14 +20,7 @@ const (
 func HasRemoteApplyCommit(pages []byte) bool {
 	for ; len(pages) >= longPageHeaderSize; pages = pages[min(PageSize, len(pages)):] {
 		page := pages[:min(PageSize, len(pages))]
-		flags := byteOrder.Uint16(page[pageFlagsOffset:])
-		offset := uint64(shortPageHeaderSize)
-		if flags&pageFlagLongHeader != 0 {
-			offset = longPageHeaderSize
-		}
-		if flags&pageFlagContinuation != 0 {
-			offset += alignLength(uint64(byteOrder.Uint32(page[pageContinuedLengthOffset:])))
-		}
+		offset := getFirstRecordOffset(page)
 		for offset+recordHeaderSize < uint64(len(page)) {
 			length := uint64(byteOrder.Uint32(page[offset:]))
 			if length <= recordHeaderSize {

@@ -28,6 +28,9 @@ const (
 	longPageHeaderSize  = 40
 	recordHeaderSize    = 24
 	recordAlignment     = 8
+
+	pageFlagsOffset           = 2
+	pageContinuedLengthOffset = 16
 )
 
 // byteOrder is that of the primary, which physical replication requires to be ours.
@@ -98,4 +101,17 @@ func (l Layout) readStream(buffer []byte, offset uint64, read func(buffer []byte
 
 func alignLength(length uint64) uint64 {
 	return (length + recordAlignment - 1) / recordAlignment * recordAlignment
+}
+
+// getFirstRecordOffset returns the offset of the first record that begins in page. It is at least PageSize if none does.
+func getFirstRecordOffset(page []byte) uint64 {
+	flags := byteOrder.Uint16(page[pageFlagsOffset:])
+	offset := uint64(shortPageHeaderSize)
+	if flags&pageFlagLongHeader != 0 {
+		offset = longPageHeaderSize
+	}
+	if flags&pageFlagContinuation != 0 {
+		offset += alignLength(uint64(byteOrder.Uint32(page[pageContinuedLengthOffset:])))
+	}
+	return offset
 }

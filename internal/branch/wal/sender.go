@@ -19,6 +19,8 @@ const (
 	// maxClientMessageBytes bounds a command or status update.
 	maxClientMessageBytes = 4096
 	statusUpdateSize      = 34
+	// dataHeaderSize covers the headers of CopyData and XLogData.
+	dataHeaderSize = 5 + 25
 )
 
 // Sender serves the current timeline of a Log to one client, with the subset
@@ -32,9 +34,10 @@ type Sender struct {
 	maxLimit Position
 
 	mutex sync.Mutex
-	// limit is the position at which Freeze stopped the stream.
-	limit  Position
-	frozen chan struct{}
+	// limit is the position at which Freeze stopped the stream, and lastSwitch is sent there.
+	limit      Position
+	lastSwitch Switch
+	frozen     chan struct{}
 	// progress is the client's last status update. changed is closed and replaced with it.
 	progress Progress
 	changed  chan struct{}
@@ -64,14 +67,15 @@ func (s *Sender) getEnd() (Position, <-chan struct{}) {
 	return end, changed
 }
 
-// Freeze ends the stream at its current end, and returns that end.
+// Freeze ends the stream at its current end, and returns that end and the record that follows it.
 // Call it at most once.
-func (s *Sender) Freeze() Position {
+func (s *Sender) Freeze() (Position, Switch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.limit, _ = s.getEnd()
+	s.lastSwitch = s.log.buildSwitch(s.start, s.limit.LSN)
 	close(s.frozen)
-	return s.limit
+	return s.limit, s.lastSwitch
 }
 
 // GetProgress returns the client's progress, and a channel that is closed when it changes.
@@ -185,27 +189,28 @@ func (s *Sender) getLimit() (Position, <-chan struct{}) {
 // stream sends a message at every change of the Log, even with no new bytes. Its
 // send time is the Log's Position.Time, which tells another host the data's age.
 func (s *Sender) stream(ctx context.Context, connection net.Conn, position LSN) error {
-	// The header is that of CopyData, then that of XLogData.
-	const lengthOffset, headerSize = 1, 5 + 25
-	buffer := make([]byte, headerSize+copyBufferSize)
+	buffer := make([]byte, dataHeaderSize+copyBufferSize)
 	frozen := s.frozen
 	for {
 		limit, changed := s.getLimit()
 		if position <= limit.LSN {
 			// A standby assumes that a message ends with a record or with a page.
-			message := buffer[:headerSize+min(limit.LSN-position, copyBufferSize-position%PageSize)]
-			if err := s.log.read(message[headerSize:], position); err != nil {
+			message := buffer[:dataHeaderSize+min(limit.LSN-position, copyBufferSize-position%PageSize)]
+			if err := s.log.read(message[dataHeaderSize:], position); err != nil {
 				return err
 			}
-			header := binary.BigEndian.AppendUint32(append(message[:0], 'd'), uint32(len(message)-lengthOffset))
-			header = binary.BigEndian.AppendUint64(append(header, pglogrepl.XLogDataByteID), uint64(position))
-			appendTimestamp(binary.BigEndian.AppendUint64(header, uint64(limit.LSN)), limit.Time)
-			if _, err := connection.Write(message); err != nil {
+			if err := sendData(connection, message, position, limit); err != nil {
 				return err
 			}
-			if position += LSN(len(message) - headerSize); position < limit.LSN {
+			if position += LSN(len(message) - dataHeaderSize); position < limit.LSN {
 				continue
 			}
+		}
+		if lastSwitch := s.getSwitch(); position == lastSwitch.Start {
+			if err := sendData(connection, append(buffer[:dataHeaderSize], lastSwitch.data...), position, limit); err != nil {
+				return err
+			}
+			position = lastSwitch.GetEnd()
 		}
 		select {
 		case <-time.After(batchDelay):
@@ -219,4 +224,19 @@ func (s *Sender) stream(ctx context.Context, connection net.Conn, position LSN) 
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (s *Sender) getSwitch() Switch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastSwitch
+}
+
+// sendData fills in the first dataHeaderSize bytes of message, which continues with the WAL at position.
+func sendData(connection net.Conn, message []byte, position LSN, limit Position) error {
+	header := binary.BigEndian.AppendUint32(append(message[:0], 'd'), uint32(len(message)-1))
+	header = binary.BigEndian.AppendUint64(append(header, pglogrepl.XLogDataByteID), uint64(position))
+	appendTimestamp(binary.BigEndian.AppendUint64(header, uint64(limit.LSN)), limit.Time)
+	_, err := connection.Write(message)
+	return err
 }
