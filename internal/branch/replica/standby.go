@@ -88,6 +88,9 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 	if err == nil {
 		result.startLSN, err = f.writeInitialWAL(ctx, recoveryDirectory, options)
 	}
+	if err == nil && !isStreaming && options.origin != nil {
+		result.lastSwitch, err = f.log.WriteSwitch(recoveryDirectory, options.origin.Boundary, result.startLSN)
+	}
 	if err == nil {
 		result.Server, err = f.launcher.newServer(options.directory, recoveryDirectory, settings)
 	}

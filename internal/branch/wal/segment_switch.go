@@ -1,7 +1,7 @@
 package wal
 
-// A promotion inside a segment copies that segment, which takes longer than the rest of it. A frozen
-// stream therefore ends with a record that switches to the next segment, where the primary has other
+// A promotion inside a segment copies that segment, which takes longer than the rest of it. A standby's
+// WAL therefore ends with a record that switches to the next segment, where the primary has other
 // records. The standby accepts it only with the right position and link to the previous record.
 
 const infoSwitch = 0x40
@@ -20,13 +20,19 @@ type Switch struct {
 // GetEnd returns the position after the record's last byte.
 func (s Switch) GetEnd() LSN { return s.Start + LSN(len(s.data)) }
 
+// WriteSwitch appends a Switch, if one is possible, to the WAL that WriteCheckpoint has supplied up to end.
+func (l *Log) WriteSwitch(dataDirectory string, boundary Boundary, end LSN) (Switch, error) {
+	lastSwitch := l.buildSwitch(max(boundary.LSN, l.History.GetCurrent().Begin), end)
+	return lastSwitch, l.writeSegmentBytes(dataDirectory, l.History, lastSwitch.data, end)
+}
+
 // buildSwitch returns the zero value unless a record that begins at or after start ends at end, inside a page.
 func (l *Log) buildSwitch(start, end LSN) Switch {
-	if end%PageSize == 0 || PageSize-end%PageSize < recordHeaderSize {
+	if uint64(end%PageSize) <= l.Layout.getHeaderSize(end-end%PageSize) || PageSize-end%PageSize < recordHeaderSize {
 		return Switch{}
 	}
-	lastRecord := l.findRecordEndingAt(start, end)
-	if lastRecord == 0 {
+	lastRecord := l.findRecordEndingAt(end)
+	if lastRecord == 0 || lastRecord < start {
 		return Switch{}
 	}
 	return Switch{
@@ -35,12 +41,12 @@ func (l *Log) buildSwitch(start, end LSN) Switch {
 	}
 }
 
-// findRecordEndingAt returns the start of the record that ends at end, or 0 if the pages from start have none.
-func (l *Log) findRecordEndingAt(start, end LSN) LSN {
+// findRecordEndingAt returns the start of the record that ends at end, or 0 if the Log has none.
+func (l *Log) findRecordEndingAt(end LSN) LSN {
 	buffer := make([]byte, PageSize)
-	for pageStart := end - end%PageSize; pageStart >= max(start, PageSize); pageStart -= PageSize {
+	for pageStart := end - end%PageSize; pageStart > 0; pageStart -= PageSize {
 		page := buffer[:min(PageSize, end-pageStart)]
-		if len(page) < shortPageHeaderSize || l.read(page, pageStart) != nil {
+		if l.read(page, pageStart) != nil {
 			return 0
 		}
 		firstOffset := getFirstRecordOffset(page)
