@@ -14,6 +14,7 @@ Each file records one design decision: the problem, every option with its measur
 - [busy-rows](busy-rows.md): Locking dozens of busy rows
 - [change-feed](change-feed.md): The change feed: a stream that never resumes
 - [checker](checker.md): The checker: a commit log that survives failover
+- [commit-barrier](commit-barrier.md): A fence that does not wait for replication
 - [commit-gate](commit-gate.md): The fence for predicates: a gate at commit
 - [corpus](corpus.md): The corpus
 - [customer-errors](customer-errors.md): Errors that a landing could cause a customer

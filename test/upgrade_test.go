@@ -123,14 +123,17 @@ func TestUpgradeOfASavedRelease(t *testing.T) {
 	u.verifyUpgrade(state)
 }
 
-// installUnderTraffic requires that no write of a customer fails, is lost or waits long for a lock.
+// installUnderTraffic requires that no write of a customer fails, is lost or waits long for a lock, and that the
+// sessions from before the upgrade then wait for the gate and for the barrier.
 func (u *upgrade) installUnderTraffic() {
 	ctx, stop := context.WithCancel(u.ctx)
 	defer stop()
 	var customers sync.WaitGroup
 	writeCounts := make([]int64, 2)
+	var sessions []*pgx.Conn
 	for index := range writeCounts {
 		customer := pgtest.Connect(u.t, u.GetAppURL())
+		sessions = append(sessions, customer)
 		pgtest.Execute(u.t, customer, fmt.Sprintf(`SET lock_timeout = %d`, maxCustomerWait.Milliseconds()))
 		customers.Go(func() {
 			for ; ctx.Err() == nil; writeCounts[index]++ {
@@ -147,6 +150,13 @@ func (u *upgrade) installUnderTraffic() {
 	customers.Wait()
 	require.NoError(u.t, err)
 	require.Equal(u.t, writeCounts[0]+writeCounts[1], u.queryInteger(`SELECT count(*) FROM totals`))
+	fence := pgtest.Connect(u.t, u.GetDatabaseURL())
+	for index, lock := range []string{"pgland.gate IN EXCLUSIVE MODE", "pgland.barrier"} {
+		pgtest.Execute(u.t, fence, `BEGIN; LOCK `+lock)
+		_, err := sessions[index].Exec(u.ctx, `INSERT INTO totals VALUES (1)`)
+		require.ErrorContains(u.t, err, "lock timeout", lock)
+		pgtest.Execute(u.t, fence, `ROLLBACK`)
+	}
 }
 
 // landRehearsedConstant lands the proposal that sets the balance of account 2, which nobody has written. Only the

@@ -27,6 +27,8 @@ type ForcedPlan struct {
 	Seed uint64 `json:"seed"`
 	// BatchRowCount, unless it is 0, is the number of rows or keys in each batch, round and chunk of "shadow".
 	BatchRowCount int `json:"batch_row_count"`
+	// PrefersBarrier replaces the measurement of slow commits.
+	PrefersBarrier bool `json:"prefers_barrier"`
 }
 
 // DrawBoolean makes a decision that measurements would otherwise make, such as

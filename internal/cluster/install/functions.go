@@ -16,13 +16,13 @@ import (
 const (
 	privilegesPath = "functions/99_privileges.sql"
 
-	// installedObjectsSQL lists the routines and views that any build's function files created.
+	// installedObjectsSQL lists the routines and views that any build's function files created. A migration creates pgland.barrier.
 	installedObjectsSQL = `(
 		SELECT oid, format('%s.%s', pronamespace::regnamespace, proname) AS name, format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) AS drop_sql
 		FROM pg_proc WHERE pgland.is_installed_object(pronamespace, proname)
 		UNION ALL
 		SELECT oid, format('%s.%s', relnamespace::regnamespace, relname), format('DROP VIEW IF EXISTS %s CASCADE', oid::regclass)
-		FROM pg_class WHERE relkind = 'v' AND pgland.is_installed_object(relnamespace, relname)) installed`
+		FROM pg_class WHERE relkind = 'v' AND relname <> 'barrier' AND pgland.is_installed_object(relnamespace, relname)) installed`
 )
 
 // functionScripts define the functions, views, triggers and privileges. All of them

@@ -18,12 +18,29 @@ const gateSchemaSQL = `
 	CREATE TABLE notes (id int PRIMARY KEY);
 	CREATE FUNCTION add_note() RETURNS int LANGUAGE sql AS 'INSERT INTO public.notes SELECT count(*) FROM public.notes RETURNING id'`
 
+const (
+	closeGateSQL    = `LOCK pgland.gate IN EXCLUSIVE MODE`
+	closeBarrierSQL = `LOCK pgland.barrier IN ACCESS EXCLUSIVE MODE`
+)
+
+// runWithGateAndBarrier runs test with each statement that must stop commits.
+func runWithGateAndBarrier(t *testing.T, test func(t *testing.T, lockSQL string)) {
+	t.Parallel()
+	t.Run("gate", func(t *testing.T) { test(t, closeGateSQL) })
+	t.Run("barrier", func(t *testing.T) { test(t, closeBarrierSQL) })
+}
+
 // requireGateOnlyAtCommit checks that script leaves the gate free, and that the
 // commit then waits for it.
 func requireGateOnlyAtCommit(t *testing.T, customer, landing *pgx.Conn, script string) {
 	t.Helper()
+	requireLockOnlyAtCommit(t, customer, landing, script, closeGateSQL)
+}
+
+func requireLockOnlyAtCommit(t *testing.T, customer, landing *pgx.Conn, script, lockSQL string) {
+	t.Helper()
 	pgtest.Execute(t, customer, `BEGIN; `+script+`; SET LOCAL lock_timeout = '20ms'`)
-	pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE NOWAIT`)
+	pgtest.Execute(t, landing, `BEGIN; `+lockSQL+` NOWAIT`)
 	_, err := customer.Exec(t.Context(), `COMMIT`)
 	require.ErrorContains(t, err, "lock timeout", script)
 	pgtest.Execute(t, landing, `ROLLBACK`)
@@ -47,6 +64,7 @@ func TestUnusualWritersPassTheGateOnlyAtCommit(t *testing.T) {
 		// The second transaction reuses the session's plans.
 		requireGateOnlyAtCommit(t, customer, landing, script)
 		requireGateOnlyAtCommit(t, customer, landing, script)
+		requireLockOnlyAtCommit(t, customer, landing, script, closeBarrierSQL)
 	}
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT pg_relation_size('pgland.gate_tickets')`))
 }
@@ -82,6 +100,10 @@ func TestImmediateConstraintsDoNotPassTheGateBeforeCommit(t *testing.T) {
 
 // In each script, the ticket cannot be deferred again, or a commit looks like SET CONSTRAINTS.
 func TestNoCommitBypassesTheClosedGate(t *testing.T) {
+	runWithGateAndBarrier(t, verifyNoCommitBypassesLock)
+}
+
+func verifyNoCommitBypassesLock(t *testing.T, lockSQL string) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL+`;
 		CREATE FUNCTION check_now() RETURNS int LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN 1; END';
@@ -97,7 +119,7 @@ func TestNoCommitBypassesTheClosedGate(t *testing.T) {
 	} {
 		customer := database.Connect(t)
 		pgtest.Execute(t, customer, `SET lock_timeout = '20ms'`)
-		pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
+		pgtest.Execute(t, landing, `BEGIN; `+lockSQL)
 		_, err := customer.Exec(t.Context(), script)
 		require.ErrorContains(t, err, "lock timeout", script)
 		pgtest.Execute(t, landing, `ROLLBACK`)
@@ -142,6 +164,10 @@ func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
 }
 
 func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {
+	runWithGateAndBarrier(t, verifyApplyWorkerWaitsForLock)
+}
+
+func verifyApplyWorkerWaitsForLock(t *testing.T, lockSQL string) {
 	t.Parallel()
 	publisher := pgtest.NewCluster(t, 0).Primary
 	publisher.Exec(t, gateSchemaSQL+`; SELECT add_note(); CREATE PUBLICATION notes FOR TABLE notes`)
@@ -156,9 +182,9 @@ func TestLogicalReplicationWaitsAtTheClosedGate(t *testing.T) {
 	subscriber.Exec(t, `CREATE SUBSCRIPTION notes CONNECTION '`+strings.ReplaceAll(publisher.URL, "'", "''")+`' PUBLICATION notes`)
 	waitUntil(`SELECT count(*) = 1 FROM notes`)
 
-	pgtest.Execute(t, landing, `BEGIN; LOCK pgland.gate IN EXCLUSIVE MODE`)
+	pgtest.Execute(t, landing, `BEGIN; `+lockSQL)
 	publisher.Exec(t, `SELECT add_note()`)
-	waitUntil(`SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.gate'::regclass AND NOT granted)`)
+	waitUntil(`SELECT EXISTS (SELECT FROM pg_locks WHERE relation IN ('pgland.gate'::regclass, 'pgland.barrier'::regclass) AND NOT granted)`)
 	assert.Equal(t, 1, pgtest.QueryValue[int](t, observer, `SELECT count(*) FROM notes`))
 	pgtest.Execute(t, landing, `COMMIT`)
 	waitUntil(`SELECT count(*) = 2 FROM notes`)
@@ -189,4 +215,16 @@ func TestUpdateTakesItsTicketBeforeItWaitsForARow(t *testing.T) {
 	requireGateOnlyAtCommit(t, customer, holder, `SET CONSTRAINTS ALL IMMEDIATE; UPDATE notes SET id = 2`)
 	database.Exec(t, `ALTER TABLE notes DISABLE TRIGGER pgland_update`)
 	requireGateOnlyAtCommit(t, customer, holder, `UPDATE notes SET id = 2`)
+}
+
+func TestUpdateOfAPartitionedTableTakesItsTicketBeforeItsFirstRow(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE existing (id int) PARTITION BY LIST (id)`)
+	database.Exec(t, `SET event_triggers = off; DROP TRIGGER pgland_update ON existing`)
+	database.Install(t)
+	customer := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, customer, `CREATE TABLE created (id int) PARTITION BY LIST (id)`)
+	for _, table := range []string{"existing", "created"} {
+		requireGateOnlyAtCommit(t, customer, database.Connect(t), `UPDATE `+table+` SET id = 1`)
+	}
 }

@@ -17,11 +17,19 @@ const (
 		JOIN pg_namespace n ON n.oid = relnamespace WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
 		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
+	listPartitionedTablesSQL = `SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+		WHERE relkind = 'p' AND pgland.lacks_update_trigger(oid)`
 )
 
 func enrolTables(ctx context.Context, connection *pgx.Conn) (totalCount, newCount int, err error) {
 	newCount, err = alterTables(ctx, connection, listUnenrolledTablesSQL, func(table string) string {
 		return fmt.Sprintf(`LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE; SELECT pgland.enrol_table(%s, true)`, table, buildRegclassLiteral(table))
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	_, err = alterTables(ctx, connection, listPartitionedTablesSQL, func(table string) string {
+		return fmt.Sprintf(`SELECT pgland.create_triggers_unless_in_use(%s, '{pgland_update}')`, buildRegclassLiteral(table))
 	})
 	if err != nil {
 		return 0, 0, err

@@ -61,6 +61,8 @@ type Locks struct {
 	// ClosesGate closes the gate after the rows are locked. Their holders may be about
 	// to commit, and could not once the gate is closed.
 	ClosesGate bool
+	// UsesBarrier makes ClosesGate close the barrier instead. The caller must then validate the commits in progress.
+	UsesBarrier bool
 	// WorkDuration is the expected time of the work that follows the locks.
 	WorkDuration time.Duration
 	// IsRelaxed is as in [Fence].
@@ -132,7 +134,10 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 		subjects = append(subjects, "rows of "+group[0].TableName)
 	}
 	sql := `SELECT pgland.lock_rows($1, $2, $3), NULL`
-	if locks.ClosesGate {
+	if locks.ClosesGate && locks.UsesBarrier {
+		sql = `SELECT pgland.lock_rows($1, $2, $3), pgland.close_barrier($1)`
+		subjects = append(subjects, "the barrier")
+	} else if locks.ClosesGate {
 		sql = `SELECT pgland.lock_rows($1, $2, $3), pgland.close_gate($1)`
 		subjects = append(subjects, "the gate")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/engine/fence"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
@@ -171,4 +172,21 @@ func TestDeadlockWithAPolledRowEndsAtOnce(t *testing.T) {
 	_, err = customer.Exec(t.Context(), `UPDATE accounts SET balance = 0 WHERE id = 1`)
 	require.NoError(t, err)
 	assert.Contains(t, requireFenceError(t, <-finished, fence.KindLock).Detail, "deadlock")
+}
+
+func TestRowLocksOpenOnlyThePartitionsOfTheirKeys(t *testing.T) {
+	t.Parallel()
+	connection := installtest.NewDatabase(t, `
+		CREATE TABLE events (region text, id int, PRIMARY KEY (region, id)) PARTITION BY LIST (region);
+		CREATE TABLE events_quoted PARTITION OF events FOR VALUES IN ('a,"b''%s');
+		CREATE TABLE events_unused PARTITION OF events FOR VALUES IN ('c');
+		CREATE TABLE events_other PARTITION OF events DEFAULT PARTITION BY RANGE (id);
+		CREATE TABLE events_low PARTITION OF events_other FOR VALUES FROM (0) TO (10);
+		CREATE TABLE events_high PARTITION OF events_other FOR VALUES FROM (10) TO (20);
+		INSERT INTO events VALUES ('a,"b''%s', 1), ('a,"b''%s', 2), ('NULL', 1), ('NULL', 2)`).Connect(t)
+	pgtest.Execute(t, connection, `BEGIN`)
+	assert.Equal(t, []int64{2}, pgtest.QueryValue[[]int64](t, connection, `SELECT pgland.lock_permitted_rows(jsonb_build_array(jsonb_build_object(
+		'table', 'events'::regclass::oid, 'columns', '{region, id}'::text[], 'keys', $1::jsonb, 'mode', 'UPDATE')), '1ms')`, [][]string{{`a,"b'%s`, "1"}, {"NULL", "2"}}))
+	assert.Equal(t, []string{"events_low", "events_quoted"}, pgtest.QueryValue[[]string](t, connection, `
+		SELECT array_agg(DISTINCT relname::text) FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND relkind = 'r' AND relispartition`))
 }

@@ -30,6 +30,8 @@ type attempt struct {
 	executor  *executor
 	early     earlyReads
 	fileLocks []fileLock
+	// barrier is nil unless the fence closes the barrier instead of the gate.
+	barrier *barrierReads
 	tryState
 	tryCount int
 	// finishFence lets the next attempt that waits for the budget start.
@@ -89,10 +91,17 @@ func (a *attempt) run(ctx context.Context) error {
 	a.executor = &executor{
 		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
 	}
-	hasEarlyStep := a.executor.hasStep(isEarly)
-	return a.runGuarded(ctx, execution.Options{RecordsAccesses: hasEarlyStep, RecordsRows: hasEarlyStep}, func(ctx context.Context) error {
+	choosesBarrier := a.choosesBarrier()
+	needsFootprint := choosesBarrier || a.executor.hasStep(isEarly)
+	return a.runGuarded(ctx, execution.Options{RecordsAccesses: needsFootprint, RecordsRows: needsFootprint}, func(ctx context.Context) error {
 		a.executor.transaction = a.transaction
 		defer a.updateDurations(a.transaction)
+		defer a.closeBarrierWatch()
+		if choosesBarrier {
+			if err := a.watchBarrierReads(ctx); err != nil {
+				return err
+			}
+		}
 		if a.getStrategy() == model.StrategyDirect {
 			return a.executeFence(ctx)
 		}
@@ -179,6 +188,9 @@ func (a *attempt) describe(err error) model.Attempt {
 	record := model.Attempt{
 		Stage: model.StageLanding, StartedAt: a.startedAt, DurationMilliseconds: model.ToMilliseconds(time.Since(a.startedAt)),
 		Outcome: "committed", Detail: "strategy " + string(a.getStrategy()),
+	}
+	if a.barrier != nil {
+		record.Detail += " with the barrier"
 	}
 	if a.tryCount > 1 {
 		record.Detail += fmt.Sprintf(", try %d", a.tryCount)

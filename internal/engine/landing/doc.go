@@ -25,7 +25,7 @@
 //
 //  1. Every step has the result that it would have in the file's order at the commit
 //     point. For a fenced step this holds because the gate is closed, or because the step
-//     provably reads only rows that are locked. For an early part, the change feed proves
+//     provably reads only rows that are locked. For an early part, and behind the barrier (barrier.go), the change feed proves
 //     that its reads are unchanged, or its view proves that its result is.
 //  2. No part depends on a part that runs later but precedes it in the file. See steps.go and lock_order.go.
 //  3. A transaction commits only a sequence of steps and forms that gave the file's result

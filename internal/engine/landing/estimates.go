@@ -93,6 +93,8 @@ func (l *Landing) recordFailedTry(contention *ContentionError, failed *attempt) 
 	switch {
 	case contention.Kind == ContentionMissingRows:
 		l.needsGate = true
+	case contention.Kind == ContentionConflict && failed.barrier != nil && len(contention.stepConflicts) == 0:
+		// The same plan has no such conflict behind the gate.
 	case contention.Kind == ContentionConflict:
 		l.load.EarlyFailureCount++
 		l.needsTrace = l.needsTrace || !contention.hasOnlyStaleKeys()
@@ -153,8 +155,8 @@ func (l *Landing) updateDurations(transaction *execution.Transaction) {
 }
 
 // reviewError keeps err from refusing the proposal while its cause may be rewritten SQL,
-// or a commit during the early steps.
-func (l *Landing) reviewError(err error) error {
+// or a commit during the early steps or behind the barrier.
+func (l *Landing) reviewError(err error, usedBarrier bool) error {
 	if l.evidence.Queue != nil {
 		err = l.reviewQueueError(err)
 	}
@@ -167,7 +169,7 @@ func (l *Landing) reviewError(err error) error {
 	}
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, plan.Placement.IsEarly)
-	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep {
+	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep && !usedBarrier {
 		return err
 	}
 	if l.unfencedErrorCount >= maxUnfencedErrors && !l.disableDivisions() {

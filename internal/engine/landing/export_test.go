@@ -43,3 +43,9 @@ func (f Forecast) WithColdQueues(isEnabled bool) Forecast {
 
 // NewQueuedLanding returns the Landing of l's proposal with an update queue.
 func (l *Landing) NewQueuedLanding() *Landing { return l.newQueuedLanding() }
+
+// SetPrefersBarrier replaces the result of ObserveGate.
+func (l *Lander) SetPrefersBarrier(isPreferred bool) { l.gate.prefersBarrier.Store(isPreferred) }
+
+// PrefersBarrier returns the result of ObserveGate.
+func (l *Lander) PrefersBarrier() bool { return l.gate.prefersBarrier.Load() }

@@ -42,6 +42,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		a.queueTableLocks(batch)
 		a.queueLocks(batch, locks, closesGate)
 	}
+	a.queueBarrierInputs(batch)
 	if a.getStrategy() == model.StrategyOptimistic {
 		a.transaction.QueueFenceCheck(batch)
 	}
@@ -97,7 +98,7 @@ func (a *attempt) hasRelaxedLocks() bool {
 // queueMarker has another session write a marker for the change feed as soon as
 // the gate is closed. The function waits for the context for seals inside the fence.
 func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() context.Context {
-	if a.getStrategy() != model.StrategyOptimistic && a.request.VerifyInFence == nil {
+	if a.getStrategy() != model.StrategyOptimistic && a.request.VerifyInFence == nil && a.barrier == nil {
 		return func() context.Context { return ctx }
 	}
 	key, marked := execution.NewWatchKey(), make(chan context.Context, 1)
@@ -115,13 +116,16 @@ func (a *attempt) queueMarker(ctx context.Context, batch *pgx.Batch) func() cont
 	})
 }
 
-// validateReads runs the validations that need the change feed. The gate is
+// validateReads runs the validations that need the change feed. The gate or the barrier is
 // closed, so the feed's present is the state at the commit.
 func (a *attempt) validateReads(ctx context.Context) error {
 	a.guard.SetActivity("waiting for the change feed")
 	err := a.sealEarlyReads(ctx)
 	if err == nil && a.early.analysis != nil {
 		err = a.verifyEarlyQueries()
+	}
+	if err == nil {
+		err = a.sealBarrierReads(ctx)
 	}
 	if err == nil && a.request.VerifyInFence != nil {
 		err = a.request.VerifyInFence(ctx)

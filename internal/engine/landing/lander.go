@@ -32,6 +32,7 @@ type Lander struct {
 	Options
 	sessions             sessionPool
 	cache                cacheMonitor
+	gate                 gateMonitor
 	retryPeriod          time.Duration
 	waitingObserverCount atomic.Int32
 	observers            sync.WaitGroup

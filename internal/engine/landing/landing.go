@@ -88,6 +88,7 @@ type Landing struct {
 	loadExpiresAt time.Time
 	// conflictTallies is by the field of load that it estimates.
 	conflictTallies map[*float64]conflictTally
+	barrierPolicy   barrierPolicy
 	needsGate       bool
 	needsBranch     bool
 	wasTimed        bool
@@ -301,12 +302,13 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if err == nil {
 		err = l.runWithSpaceLimit(ctx, current.run)
 	}
-	err = l.reviewError(current.reviewOverwrite(err))
+	err = l.reviewError(current.reviewOverwrite(err), current.barrier != nil)
 	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}
 	contention, isContention := errors.AsType[*ContentionError](err)
 	if isContention {
 		outcome.Blocker = l.lander.findBlocker(ctx, current.blockerPID)
 		contention.addBlocker(outcome.Blocker)
+		l.barrierPolicy.recordFailure(current.barrier != nil)
 	}
 	// A long transaction in the way says nothing about the plan.
 	if isContention && outcome.Blocker == nil {

@@ -84,6 +84,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []fence.RowLock, closesGate
 		locks[index].TableName = a.program.Catalog.GetTable(lock.TableOID).QualifiedName
 	}
 	a.guard.QueueLocks(batch, fence.Locks{
-		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
+		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, UsesBarrier: a.barrier != nil,
+		WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
 	})
 }

@@ -13,7 +13,7 @@ SELECT pgland.escape_text(json_build_object(
       pgland.format_table_name(n.nspname, c.relname) AS qualified_name,
       c.relkind AS kind,
       coalesce(pg_partition_root(c.oid)::oid, c.oid)::bigint AS root_oid,
-      ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = c.oid ORDER BY 1) AS child_oids,
+      ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = c.oid AND c.relhassubclass ORDER BY 1) AS child_oids,
       (SELECT json_agg(json_build_object(
           'name', a.attname,
           'number', a.attnum,

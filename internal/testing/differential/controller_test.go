@@ -67,6 +67,9 @@ type interleaving struct {
 	pending  []grammartest.Transaction
 	// open has run its statements, and is not yet committed.
 	open *transactionRecord
+	// hidesCommit keeps the last commit before a fence invisible until commitOpen. hiddenCommit is closed when it has returned.
+	hidesCommit  bool
+	hiddenCommit chan struct{}
 	// pointNames are the failpoints that the landing has passed.
 	pointNames []string
 	// retryCause is that of the case until holdGate has been called.
@@ -93,7 +96,7 @@ func (i *interleaving) runUntilEnd() {
 				if name == insideFencePoint {
 					return candidate.Phase == grammartest.PhaseInsideFence
 				}
-				return candidate.Phase == grammartest.PhaseBeforeFence && (i.hasReachedPoint(candidate, name) || name == beforeFencePoint)
+				return candidate.Phase == grammartest.PhaseBeforeFence && (i.hasReachedPoint(candidate, name) && !i.hidesCommit || name == beforeFencePoint)
 			})
 			i.pointNames = append(i.pointNames, name)
 			if name == beforeFencePoint && i.retryCause != "" {
@@ -163,7 +166,9 @@ func (i *interleaving) runPending(pointName string, isDue func(grammartest.Trans
 		}
 		i.open = i.database.beginTransaction(transaction, fmt.Sprintf("transaction %d of %s", len(i.records)+1, i.caseName), lockTimeout)
 		i.open.failpoint = pointName
-		if !transaction.StaysOpen {
+		if i.hidesCommit && pointName == beforeFencePoint && !transaction.IsMaintenance {
+			i.startHiddenCommit()
+		} else if !transaction.StaysOpen {
 			i.commitOpen()
 		}
 	}
@@ -176,7 +181,11 @@ func (i *interleaving) commitOpen() {
 		return
 	}
 	i.open = nil
-	i.database.endTransaction(record)
+	if i.hiddenCommit != nil {
+		i.finishHiddenCommit()
+	} else {
+		i.database.endTransaction(record)
+	}
 	code := sqlstate.GetCode(record.err)
 	// docs/large-changes.md allows this error for a snapshot that is older than the mirror or the swap.
 	hasOldSnapshot := code == pgerrcode.SerializationFailure && i.strategy == model.StrategyShadow && record.StaysOpen && record.Isolation != ""

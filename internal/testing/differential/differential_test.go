@@ -45,6 +45,7 @@ const (
 	ambiguousCounter   = "ambiguous cases"
 	landedCounter      = "%s: landed"
 	interleavedCounter = "%s: landed after a commit during the landing"
+	barrierCounter     = "%s: landed behind the barrier after a commit during the landing"
 	reachedCounter     = "shadow: landed after %s"
 )
 
@@ -57,6 +58,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 // testRun hands out scenarios to the workers, and counts their outcomes.
 type testRun struct {
 	t          *testing.T
+	caseCount  int
 	strategies []model.Strategy
 	// reportedFailures keeps a failure that all plans share from being reduced for each.
 	reportedFailures sync.Map
@@ -67,16 +69,21 @@ type testRun struct {
 	counts       map[string]int
 }
 
+// newTestRun replaces strategies by -differential.plan if that is set.
+func newTestRun(t *testing.T, caseCount int, strategies []model.Strategy) *testRun {
+	if *selectedStrategy != "" {
+		strategies = []model.Strategy{model.Strategy(*selectedStrategy)}
+		require.Subset(t, allStrategies, strategies, "-differential.plan")
+	}
+	return &testRun{t: t, caseCount: caseCount, strategies: strategies, counts: map[string]int{}}
+}
+
 func TestLandingsEqualPlainSQL(t *testing.T) {
 	t.Parallel()
-	run := &testRun{t: t, strategies: allStrategies, counts: map[string]int{}}
-	if *selectedStrategy != "" {
-		run.strategies = []model.Strategy{model.Strategy(*selectedStrategy)}
-		require.Subset(t, allStrategies, run.strategies, "-differential.plan")
-	}
+	run := newTestRun(t, *caseCount, allStrategies)
 	var workers sync.WaitGroup
 	for index := range *workerCount {
-		workers.Go(func() { t.Run(fmt.Sprint("worker", index+1), run.runWorker) })
+		workers.Go(func() { t.Run(fmt.Sprint("worker", index+1), func(t *testing.T) { run.runWorker(t, startRunner(t)) }) })
 	}
 	workers.Wait()
 
@@ -128,8 +135,7 @@ func generateScenario(seed uint64, strategy model.Strategy) grammartest.Scenario
 	return grammartest.GenerateScenario(seed)
 }
 
-func (run *testRun) runWorker(t *testing.T) {
-	worker := startRunner(t)
+func (run *testRun) runWorker(t *testing.T, worker *runner) {
 	for {
 		seed, strategy, isAvailable := run.takeScenario()
 		if !isAvailable {
@@ -154,7 +160,7 @@ func (run *testRun) takeScenario() (uint64, model.Strategy, bool) {
 	defer run.mutex.Unlock()
 	strategyIndex := run.startedCount % len(run.strategies)
 	// startedCount ends a run in which no scenario gets as far as a case.
-	if strategyIndex == 0 && max(run.counts[casesCounter], run.startedCount) >= *caseCount {
+	if strategyIndex == 0 && max(run.counts[casesCounter], run.startedCount) >= run.caseCount {
 		return 0, "", false
 	}
 	seed := *firstSeed + uint64(run.startedCount/len(run.strategies))
@@ -205,6 +211,9 @@ func (run *testRun) countHistory(result history) {
 			}
 			if slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance && len(other.commandTags) > 0 }) {
 				run.incrementCount(fmt.Sprintf("%s: landed after an interrupted DETACH", record.proposal.Strategy))
+			}
+			if record.hasCommitBehindBarrier() {
+				run.incrementCount(fmt.Sprintf(barrierCounter, record.proposal.Strategy))
 			}
 			if record.countCommits(record.landingIndex) > 0 {
 				run.incrementCount(fmt.Sprintf(interleavedCounter, record.proposal.Strategy))

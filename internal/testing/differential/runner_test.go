@@ -37,7 +37,7 @@ type history struct {
 }
 
 func startRunner(t *testing.T, failpoints ...string) *runner {
-	return &runner{subject: startSubject(t, failpoints...), reference: startReference(t)}
+	return &runner{subject: startSubject(t, 1, failpoints...), reference: startReference(t)}
 }
 
 // runScenario stops at the first difference.

@@ -46,6 +46,8 @@ type subject struct {
 	api               *client.Client
 	controller        controller
 	serverEnvironment []string
+	// usesBarrier is set by startBarrierRunner.
+	usesBarrier bool
 }
 
 // caseRecord is everything that the subject showed for one case.
@@ -66,7 +68,7 @@ type caseRecord struct {
 }
 
 // startSubject adds failpoints to the server's PGLAND_FAILPOINTS.
-func startSubject(t *testing.T, failpoints ...string) *subject {
+func startSubject(t *testing.T, nodeCount int, failpoints ...string) *subject {
 	started := &subject{}
 	controllerServer := httptest.NewServer(&started.controller)
 	t.Cleanup(controllerServer.Close)
@@ -80,7 +82,7 @@ func startSubject(t *testing.T, failpoints ...string) *subject {
 		executable = devclustertest.BuildExecutable(t)
 	}
 	options := devcluster.DefaultOptions(executable)
-	options.NodeCount = 1
+	options.NodeCount = nodeCount
 	options.NoLoopFile = true
 	options.NoNodeAgents = true
 	options.ServerCount = 1
@@ -124,11 +126,11 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	defer cancel()
 	s.controller.plan.Store(&failpoint.ForcedPlan{
 		Strategy: string(strategy), Seed: current.PlanSeed + uint64(slices.Index(allStrategies, strategy)),
-		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))],
+		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))], PrefersBarrier: s.usesBarrier,
 	})
 	schedule := &interleaving{
 		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), retryCause: current.RetryCause,
-		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}),
+		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}), hidesCommit: s.usesBarrier,
 	}
 	record := &caseRecord{Case: current, name: name}
 	keyPrefix := rand.Text()

@@ -52,7 +52,9 @@ DECLARE
   call_key text := extract(epoch FROM statement_timestamp()) || ' ' || hashtext(context COLLATE "C");
   ticket tid;
 BEGIN
-  IF call_key = current_setting('pgland.deferred_call', true) OR current_setting('transaction_read_only')::boolean THEN
+  IF call_key = current_setting('pgland.deferred_call', true) OR current_setting('transaction_read_only')::boolean
+    OR context LIKE '%COMMIT%' AND (current_query() COLLATE "C" ILIKE '%constraints%') IS NOT TRUE
+  THEN
     RETURN false;
   END IF;
   IF pgland.is_security_restricted() THEN
@@ -73,21 +75,26 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.has_gate_trigger(target regclass) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = target AND tgname = 'pgland_pass_gate' AND tgenabled = 'A');
 
+-- Follows each shared lock on the gate, and waits while a landing has closed the barrier (40_barrier.sql).
+-- pg_indexes_size locks its argument, and releases the lock before it returns. The result is 0.
+CREATE OR REPLACE FUNCTION pgland.pass_barrier() RETURNS bigint LANGUAGE sql
+RETURN pg_catalog.pg_indexes_size('pgland.barrier');
+
 -- SET CONSTRAINTS ALL IMMEDIATE fires this before the commit. Each call either takes the lock or queues another
 -- call, so a wrong guess of the caller only costs time. The context has a second line in a nested call.
 CREATE OR REPLACE FUNCTION pgland.pass_gate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   context pg_catalog.text COLLATE pg_catalog."C";
+  unused_result bigint;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF context OPERATOR(pg_catalog.~~) E'%\n%' AND context OPERATOR(pg_catalog.!~~) '%COMMIT%'
-    OR pg_catalog.upper(pg_catalog.current_query() COLLATE pg_catalog."C") OPERATOR(pg_catalog.~~) '%CONSTRAINTS%'
-  THEN
+  IF context OPERATOR(pg_catalog.~~) E'%\n%' OR pg_catalog.current_query() COLLATE pg_catalog."C" OPERATOR(pg_catalog.~~*) '%constraints%' THEN
     IF pgland.defer_ticket(context) THEN
       RETURN NEW;
     END IF;
   END IF;
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+  unused_result := pgland.pass_barrier();
   RETURN NEW;
 END $$;
 
@@ -136,6 +143,7 @@ BEGIN
       -- rows in one, and maintenance commands evaluate index expressions in one, with that search_path.
       IF pgland.is_apply_worker_when_planned() OR pgland.is_security_restricted() THEN
         LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+        IF pgland.pass_barrier() IS NULL THEN END IF; -- PERFORM would set FOUND.
       ELSE
         DELETE FROM ONLY pgland.gate_tickets WHERE false;
       END IF;

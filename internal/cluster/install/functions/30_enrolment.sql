@@ -1,6 +1,6 @@
 -- Enrolment of tables.
 --
--- Triggers and publications are per leaf table. A trigger on a partitioned table
+-- Row triggers and publications are per leaf table. A row trigger on a partitioned table
 -- would have to lock every partition at once, and a published partitioned table
 -- makes UPDATE fail on each new partition that has no replica identity.
 
@@ -76,13 +76,13 @@ BEGIN
     WHEN 'pgland_truncate' THEN 'BEFORE TRUNCATE ON %2$s WHEN (pgland.register_write())'
     WHEN 'pgland_keyless' THEN 'AFTER UPDATE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, false))'
     WHEN 'pgland_keyless_delete' THEN 'AFTER DELETE ON %2$s FOR EACH ROW WHEN (pgland.report_keyless_write(OLD.tableoid, true))'
-    END || ' EXECUTE FUNCTION pgland.capture_row(); ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I', trigger_name, target);
+    END || ' EXECUTE FUNCTION pgland.capture_row(); ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$I', trigger_name, target);
 END $$;
 
 -- Calls create_trigger for each of trigger_names. It creates none if ALTER TABLE rejects target, because a customer's transaction
 -- has a pending trigger event or an open cursor on it. A keyless table's coverage is then 'none', as after DROP INDEX CONCURRENTLY.
 CREATE OR REPLACE FUNCTION pgland.create_triggers_unless_in_use(target regclass, trigger_names name[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 BEGIN
   PERFORM pgland.create_trigger(target, name) FROM unnest(trigger_names) name;
 EXCEPTION WHEN object_in_use THEN
@@ -182,4 +182,15 @@ BEGIN
       EXECUTE format('DROP TRIGGER IF EXISTS pgland_keyless ON %1$s; DROP TRIGGER IF EXISTS pgland_keyless_delete ON %1$s', target);
     END IF;
   END IF;
+END $$;
+
+-- True for a partitioned table without pgland_update. A statement trigger fires only on the table that the statement names.
+CREATE OR REPLACE FUNCTION pgland.lacks_update_trigger(target oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = target AND relkind = 'p' AND pgland.is_user_schema(nspname)
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'pgland_update')
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'));
 END $$;

@@ -94,6 +94,9 @@ BEGIN
   LOOP
     IF NOT pgland.has_outdated_catalog(locked.relation) THEN
       PERFORM pgland.enable_existing_triggers(locked.relation) WHERE is_restoring AND locked.blocks_writers;
+      IF locked.is_exclusive AND NOT is_restoring AND pgland.lacks_update_trigger(locked.relation) THEN
+        PERFORM pgland.create_triggers_unless_in_use(locked.relation, '{pgland_update}');
+      END IF;
       PERFORM pgland.enrol_table(table_oid, locked.blocks_writers AND NOT has_disabled_trigger AND NOT is_restoring)
       FROM pgland.enrolment
       WHERE table_oid = locked.relation AND NOT (is_enrolled AND coverage = expected_coverage)

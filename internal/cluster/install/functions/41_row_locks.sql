@@ -17,8 +17,12 @@ BEGIN
   SELECT format('jsonb_array_elements(%L) keys (key)', keys),
          format('FROM %s locked_table WHERE %s', (row_group ->> 'table')::oid::regclass,
            string_agg(format('locked_table.%1$I::%4$s OPERATOR(%2$s.=) ' || CASE WHEN pg_basetype(atttypid)::oid < 16384 THEN '(keys.key ->> %3$s)::%4$s'
-             ELSE $sql$(SELECT value FROM jsonb_to_record(jsonb_build_object('value', keys.key ->> %3$s)) parsed (value %4$s))$sql$ END,
-             attname, coalesce(equality.schema_name, 'pg_catalog'), position - 1, format_type(pg_basetype(atttypid), -1)), ' AND '))
+             ELSE $sql$(SELECT value FROM jsonb_to_record(jsonb_build_object('value', keys.key ->> %3$s)) parsed (value %4$s))$sql$ END
+             -- Without constants, the planner would lock and plan every partition. The OR keeps them out of the index condition.
+             || CASE WHEN partition_key.key_values IS NULL THEN ''
+                ELSE ' AND (locked_table.%1$I::%4$s OPERATOR(%2$s.=) ANY (%5$L::%4$s[]) OR locked_table.%1$I::%4$s OPERATOR(%2$s.=) %6$L::%4$s)' END,
+             attname, coalesce(equality.schema_name, 'pg_catalog'), position - 1, format_type(pg_basetype(atttypid), -1),
+             partition_key.key_values, partition_key.key_values[1]), ' AND '))
     INTO key_source, lookup
     FROM jsonb_array_elements_text(row_group -> 'columns') WITH ORDINALITY AS k (name, position)
     JOIN pg_attribute ON attrelid = (row_group ->> 'table')::oid AND attname = k.name::name
@@ -26,7 +30,10 @@ BEGIN
       SELECT o.oprnamespace::regnamespace::text AS schema_name
       FROM pg_amop a JOIN pg_operator o ON o.oid = a.amopopr
       WHERE a.amopmethod = (SELECT oid FROM pg_am WHERE amname = 'btree') AND o.oprname = '='
-        AND o.oprleft = pg_basetype(atttypid) AND o.oprright = o.oprleft LIMIT 1) equality ON true;
+        AND o.oprleft = pg_basetype(atttypid) AND o.oprright = o.oprleft LIMIT 1) equality ON true
+    LEFT JOIN LATERAL (
+      SELECT ARRAY(SELECT key ->> (position - 1)::integer FROM jsonb_array_elements(keys) key) AS key_values
+      FROM pg_partitioned_table, pg_type t WHERE partrelid = attrelid AND t.oid = pg_basetype(atttypid) AND typarray <> 0 LIMIT 1) partition_key ON true;
 END $$;
 
 -- Tells the node agent that polling starts or ends: see pgland.list_guarded_transactions.

@@ -39,6 +39,7 @@ BEGIN
   PERFORM pgland.apply_pending_objects();
   -- A landing that did not close the gate passes it like any other writer.
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+  PERFORM pgland.pass_barrier();
   INSERT INTO pgland.verdicts (proposal_id, state, result, executed_at, transaction_id, fence_milliseconds, attempts)
     VALUES (proposal, 'landed', landed_result, now(), pg_current_xact_id(),
             date_part('epoch', clock_timestamp() - fence_started_at) * 1000, last_attempts);
