@@ -15,8 +15,7 @@ const (
 	// followerInterval gives a server that becomes the leader at a failover the earlier rate.
 	followerInterval = time.Second
 	delayInterval    = 250 * time.Millisecond
-	// maxDrainWait keeps a lasting queue from starving landings.
-	maxDrainWait      = time.Second
+
 	drainPollInterval = 10 * time.Millisecond
 	// firstDrainPollInterval is shorter than most idle periods of a hot row.
 	firstDrainPollInterval = 2 * time.Millisecond
@@ -129,28 +128,28 @@ func (m *Monitor) WaitForRecovery(ctx context.Context, report func(string)) (err
 	return err
 }
 
-// WaitForDrain returns when customers have no backlog, or after maxDrainWait. It
+// WaitForDrain returns when customers have no backlog, or at deadline. It
 // first waits for History.getOverloadPause.
-func (m *Monitor) WaitForDrain(ctx context.Context, failureCount int) error {
+func (m *Monitor) WaitForDrain(ctx context.Context, failureCount int, deadline time.Time) (isDrained bool, err error) {
 	startedAt := time.Now()
 	for time.Since(startedAt) < m.getHistory().getOverloadPause(failureCount) {
 		err := clock.Sleep(ctx, drainPollInterval)
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	for time.Since(startedAt) < maxDrainWait {
+	for {
 		// pgx would close the connection if ctx ended.
 		sampleContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 		sample, err := readSample(sampleContext, m.pool, false)
 		cancel()
-		if err != nil || m.getHistory().IsDrained(sample) {
-			return err
+		isDrained = err == nil && m.getHistory().IsDrained(sample)
+		if err != nil || isDrained || time.Now().After(deadline) {
+			return isDrained, err
 		}
 		err = clock.Sleep(ctx, min(firstDrainPollInterval+time.Since(startedAt)/10, drainPollInterval))
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
 }

@@ -87,14 +87,16 @@ func TestFenceWaitsUntilAHotRowHasCaughtUp(t *testing.T) {
 
 	// On a busy machine, the sessions can all be idle at one poll.
 	require.Eventually(t, func() bool {
-		startedAt := time.Now()
-		return monitor.WaitForDrain(t.Context(), 0) == nil && time.Since(startedAt) >= maxDrainWait/2
+		deadline := time.Now().Add(500 * time.Millisecond)
+		isDrained, err := monitor.WaitForDrain(t.Context(), 0, deadline)
+		return err == nil && !isDrained && time.Now().After(deadline)
 	}, time.Minute, time.Millisecond)
 
 	isStopped.Store(true)
 	customers.Wait()
 	require.Eventually(t, func() bool {
-		startedAt := time.Now()
-		return monitor.WaitForDrain(t.Context(), 0) == nil && time.Since(startedAt) < maxDrainWait/2
+		deadline := time.Now().Add(500 * time.Millisecond)
+		isDrained, err := monitor.WaitForDrain(t.Context(), 0, deadline)
+		return err == nil && isDrained && time.Now().Before(deadline)
 	}, time.Minute, time.Millisecond)
 }

@@ -21,8 +21,10 @@ const (
 	// maxCharge is about the longest time that a fence can block customers. It is also
 	// how long an attempt that has not left its fence delays the next one.
 	maxCharge = DefaultTimeout + 4*time.Millisecond
-	// backlogLifetime is how long customers can still be catching up after a fence.
-	backlogLifetime = time.Second
+	// A row with a utilization of 90% drains the backlog of a fence in minDrainFactor times the fence's duration.
+	minDrainFactor  = 10
+	maxDrainFactor  = 32 * minDrainFactor
+	maxDrainTimeout = time.Second
 	maxFailureCount = 8
 	allFences       = math.MaxInt32
 )
@@ -56,19 +58,25 @@ type limiter struct {
 	// would start together, before the first is charged.
 	starts *semaphore.Weighted
 
-	// waitForCustomers delays a fence that follows another until its queues have drained.
-	waitForCustomers func(ctx context.Context, failureCount int) error
+	waitForDrain drainWaiter
 
 	mutex         sync.Mutex
 	average, peak timeBudget
 	// nextLockingAt is the end of the pause that follows a customer's wait.
 	nextLockingAt time.Time
 	failureCount  int
+	// drainDeadline is when the backlog of the fences so far is expected to have drained. A later one has another cause.
+	drainDeadline time.Time
+	// drainFactor doubles whenever a backlog outlasts drainDeadline, until one drains.
+	drainFactor time.Duration
 }
 
-func newLimiter(share float64, waitForCustomers func(context.Context, int) error) *limiter {
+// drainWaiter is [Load.WaitForDrain].
+type drainWaiter func(ctx context.Context, failureCount int, deadline time.Time) (isDrained bool, err error)
+
+func newLimiter(share float64, waitForDrain drainWaiter) *limiter {
 	return &limiter{
-		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1), waitForCustomers: waitForCustomers,
+		slots: semaphore.NewWeighted(allFences), starts: semaphore.NewWeighted(1), waitForDrain: waitForDrain, drainFactor: minDrainFactor,
 		average: timeBudget{share: share, burst: fenceBurst}, peak: timeBudget{share: peakShareFactor * share, burst: peakBurst},
 	}
 }
@@ -84,9 +92,8 @@ func (l *limiter) waitForBudget(ctx context.Context) (finish func(), err error) 
 	for delay := l.getDelay(); delay > 0 && err == nil; delay = l.getDelay() {
 		err = clock.Sleep(ctx, delay)
 	}
-	failureCount := l.addFailures(0)
-	if err == nil && (l.hasRecentFence() || failureCount > 1) {
-		err = l.waitForCustomers(ctx, failureCount)
+	if err == nil {
+		err = l.waitForCustomers(ctx)
 	}
 	if err != nil {
 		finish()
@@ -102,10 +109,25 @@ func (l *limiter) getDelay() time.Duration {
 	return max(l.average.getDelay(), l.peak.getDelay())
 }
 
-func (l *limiter) hasRecentFence() bool {
+// waitForCustomers returns when customers have no backlog, or at l.drainDeadline.
+func (l *limiter) waitForCustomers(ctx context.Context) error {
+	l.mutex.Lock()
+	deadline := l.drainDeadline
+	failureCount := l.failureCount
+	l.mutex.Unlock()
+	if time.Now().After(deadline) && failureCount <= 1 {
+		return nil
+	}
+	isDrained, err := l.waitForDrain(ctx, failureCount, deadline)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Since(l.average.paidAt) < backlogLifetime
+	if isDrained {
+		l.drainFactor = minDrainFactor
+		l.drainDeadline = time.Time{}
+	} else {
+		l.drainFactor = min(2*l.drainFactor, maxDrainFactor)
+	}
+	return err
 }
 
 // addFailures changes the number of recent failures by count, and returns it.
@@ -174,4 +196,5 @@ func (l *limiter) charge(startedAt time.Time, duration time.Duration) {
 	defer l.mutex.Unlock()
 	l.average.charge(startedAt, duration)
 	l.peak.charge(startedAt, duration)
+	l.drainDeadline = time.Now().Add(min(max(time.Until(l.drainDeadline), 0)+l.drainFactor*duration, maxDrainTimeout))
 }

@@ -13,7 +13,7 @@ import (
 func TestFencesOfABacklogAreEvenlySpaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fenceCount, fenceTime = 100, 10 * time.Millisecond
-		limiter, origin := newLimiter(0.1, func(context.Context, int) error { return nil }), time.Now()
+		limiter, origin := newLimiter(0.1, func(context.Context, int, time.Time) (bool, error) { return true, nil }), time.Now()
 		var startTimes []time.Duration
 		var attempts sync.WaitGroup
 		for range fenceCount {
@@ -35,5 +35,34 @@ func TestFencesOfABacklogAreEvenlySpaced(t *testing.T) {
 		}
 		assert.Equal(t, 10*fenceTime, startTimes[fenceCount-1]-startTimes[fenceCount-2], "the average share")
 		assert.Equal(t, 10*((fenceCount-1)*fenceTime-fenceBurst), startTimes[fenceCount-1])
+	})
+}
+
+func TestDrainTimeoutFollowsTheFenceDurationAndDoublesDuringABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hasBacklog := true
+		limiter := newLimiter(1, func(_ context.Context, _ int, deadline time.Time) (bool, error) {
+			if hasBacklog {
+				time.Sleep(time.Until(deadline))
+			}
+			return !hasBacklog, nil
+		})
+		measureWait := func(idleTime time.Duration) (milliseconds int64) {
+			limiter.charge(time.Now(), 5*time.Millisecond)
+			time.Sleep(idleTime)
+			startedAt := time.Now()
+			finish, err := limiter.waitForBudget(t.Context())
+			assert.NoError(t, err)
+			finish()
+			return time.Since(startedAt).Milliseconds()
+		}
+		assert.Zero(t, measureWait(60*time.Millisecond), "the fence is too old to have caused the backlog")
+		for _, expected := range []int64{50, 100, 200, 400, 800, 1000, 1000} {
+			assert.Equal(t, expected, measureWait(0))
+		}
+		hasBacklog = false
+		assert.Zero(t, measureWait(0))
+		hasBacklog = true
+		assert.EqualValues(t, 50, measureWait(0))
 	})
 }

@@ -46,9 +46,9 @@ type Load interface {
 	ShortenTimeout(timeout time.Duration) time.Duration
 	// FindLockingObstacle returns why locks could not be released in time now, or "".
 	FindLockingObstacle() string
-	// WaitForDrain returns when customers have processed the backlog of the last fence.
+	// WaitForDrain returns when customers have processed their backlog, or at deadline.
 	// failureCount is the number of recent transactions that were ended to protect customers.
-	WaitForDrain(ctx context.Context, failureCount int) error
+	WaitForDrain(ctx context.Context, failureCount int, deadline time.Time) (isDrained bool, err error)
 	// HasHotRow reports whether an open transaction would slow a row for which customers queue.
 	HasHotRow() bool
 }
@@ -76,7 +76,7 @@ type Runner struct {
 
 // NewRunner returns a Runner. The caller closes it.
 func NewRunner(options Options) *Runner {
-	waitForDrain := func(ctx context.Context, _ int) error { return context.Cause(ctx) }
+	waitForDrain := func(ctx context.Context, _ int, _ time.Time) (bool, error) { return true, context.Cause(ctx) }
 	if options.Load != nil {
 		waitForDrain = options.Load.WaitForDrain
 	}

@@ -134,9 +134,9 @@ func (*drainCounter) FindLockingObstacle() string { return "" }
 
 func (*drainCounter) HasHotRow() bool { return false }
 
-func (c *drainCounter) WaitForDrain(context.Context, int) error {
+func (c *drainCounter) WaitForDrain(context.Context, int, time.Time) (bool, error) {
 	c.waitCount++
-	return nil
+	return true, nil
 }
 
 func TestTryAfterAnInterruptWaitsForTheBacklog(t *testing.T) {
