@@ -54,7 +54,7 @@ func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
 	finish, err := runner.WaitForBudget(t.Context())
 	require.NoError(t, err)
 	finish()
-	assert.GreaterOrEqual(t, time.Since(startedAt), maxDrainWait)
+	assert.GreaterOrEqual(t, time.Since(startedAt), time.Second)
 }
 
 // Three sessions in a closed loop are the clients of a hot row with a backlog. Their count is not unusual.

@@ -32,6 +32,12 @@ func (l *Landing) needsTiming() bool {
 
 // warmUpAndTime is warmUp, after which a plan that needs timing is chosen again.
 func (a *attempt) warmUpAndTime(ctx context.Context) error {
+	// Without the gate, a dry run would block the same customers for as long as the attempt does.
+	_, closesGate := a.planLocks(nil, a.getStrategy() != model.StrategyDirect)
+	if !closesGate && !a.needsDryRun {
+		a.wasTimed = a.wasTimed || a.needsTiming()
+		return a.warmSession(ctx)
+	}
 	if !a.needsTiming() {
 		return a.warmUp(ctx)
 	}

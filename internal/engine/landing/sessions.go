@@ -56,8 +56,10 @@ type sessionPool struct {
 
 	mutex sync.Mutex
 	// idle is ordered from the least to the most recently used.
-	idle             []*guardedSession
-	connectedAt      time.Time
+	idle        []*guardedSession
+	connectedAt time.Time
+	// resetting lists the sessions that are about to become idle.
+	resetting        []*guardedSession
 	measurementSlots *semaphore.Weighted
 }
 
@@ -81,6 +83,10 @@ func (p *sessionPool) takeIdle(role string) (session *guardedSession, mayConnect
 			p.idle = slices.Delete(p.idle, index, index+1)
 			return session, false
 		}
+	}
+	// A reset takes under a millisecond, and a new session tens of them.
+	if slices.ContainsFunc(p.resetting, func(session *guardedSession) bool { return session.role == role }) {
+		return nil, false
 	}
 	if mayConnect = time.Since(p.connectedAt) >= connectInterval; mayConnect {
 		p.connectedAt = time.Now()
@@ -122,14 +128,20 @@ func (p *sessionPool) connect(ctx context.Context, role string) (*guardedSession
 
 // release resets session in the background and keeps it if it still works.
 func (p *sessionPool) release(session *guardedSession) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.resetting = append(p.resetting, session)
 	p.resets.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
 		defer cancel()
-		if session.Reset(ctx) != nil {
+		err := session.Reset(ctx)
+		p.mutex.Lock()
+		p.resetting = slices.DeleteFunc(p.resetting, func(other *guardedSession) bool { return other == session })
+		if err != nil {
+			p.mutex.Unlock()
 			session.Close()
 			return
 		}
-		p.mutex.Lock()
 		p.idle = append(p.idle, session)
 		evicted := slices.Clone(p.idle[:max(len(p.idle)-maxIdleSessions, 0)])
 		p.idle = p.idle[len(evicted):]
