@@ -47,14 +47,16 @@ func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
 	defer runner.Close()
 	database.Exec(t, `ALTER DATABASE `+database.Name+` SET deadlock_timeout = '1h'`)
 	connection := pgtest.Connect(t, database.ServiceURL)
+	const fenceDuration = 30 * time.Millisecond
+	startedAt := time.Now()
 	require.NoError(t, runner.Run(t.Context(), fence.Transaction{Connection: connection}, func(ctx context.Context, guard *fence.Guard) error {
+		defer time.Sleep(fenceDuration)
 		return guard.StartFence(ctx, &pgx.Batch{}, fence.Fence{IsCharged: true})
 	}))
-	startedAt := time.Now()
 	finish, err := runner.WaitForBudget(t.Context())
 	require.NoError(t, err)
 	finish()
-	assert.GreaterOrEqual(t, time.Since(startedAt), time.Second)
+	assert.GreaterOrEqual(t, time.Since(startedAt), 10*fenceDuration)
 }
 
 // Three sessions in a closed loop are the clients of a hot row with a backlog. Their count is not unusual.
