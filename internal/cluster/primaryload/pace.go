@@ -49,8 +49,9 @@ type PaceLimits struct {
 // probe is a sample, whose TransactionCount leaves out the bulk work, with the time of one synchronous commit.
 type probe struct {
 	Sample
-	commitLatency time.Duration
-	isRecovering  bool
+	commitLatency         time.Duration
+	isRecovering          bool
+	areBranchHostsLagging bool
 }
 
 // Pace is the speed that bulk work may have.
@@ -157,6 +158,8 @@ func (c *paceControl) findSlowCause(current probe) string {
 		return "the WAL rate"
 	case slices.ContainsFunc(current.Quorum.Standbys, hasReplayLag):
 		return "replay lag"
+	case current.areBranchHostsLagging:
+		return "the branch hosts' replay"
 	}
 	return ""
 }

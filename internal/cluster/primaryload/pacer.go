@@ -121,7 +121,12 @@ func (p *Pacer) takeProbe(ctx context.Context, latencyLimit time.Duration) (prob
 		return probe{}, err
 	}
 	sample.TransactionCount -= p.ownCommitCount.Load()
-	return probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil}, sample.Quorum.Check()
+	current := probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil}
+	current.areBranchHostsLagging, err = areBranchHostsLagging(ctx, p.monitor.pool)
+	if err != nil {
+		return probe{}, err
+	}
+	return current, sample.Quorum.Check()
 }
 
 // timeCommit times a synchronous commit, which waits for the same WAL as a customer's.
