@@ -197,28 +197,32 @@ func (run *testRun) countHistory(result history) {
 		case len(record.proposal.Verdict.Result.Tables) == 0:
 			run.incrementCount(fmt.Sprintf("%s: wrote no row", record.proposal.Strategy))
 		default:
-			run.incrementCount(fmt.Sprintf(landedCounter, record.proposal.Strategy))
-			for point := range largeTablePoints {
-				if record.proposal.Strategy == model.StrategyShadow && slices.Contains(record.pointNames, point) {
-					run.incrementCount(fmt.Sprintf(reachedCounter, point))
-				}
-			}
-			if record.proposal.Strategy == model.StrategyShadow && slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance }) {
-				run.incrementCount(fmt.Sprintf(reachedCounter, "maintenance"))
-			}
-			if slices.ContainsFunc(record.proposal.Attempts, func(attempt model.Attempt) bool { return strings.Contains(attempt.Detail, ", try ") }) {
-				run.incrementCount(fmt.Sprintf("%s: landed after a rollback to a savepoint", record.proposal.Strategy))
-			}
-			if slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance && len(other.commandTags) > 0 }) {
-				run.incrementCount(fmt.Sprintf("%s: landed after an interrupted DETACH", record.proposal.Strategy))
-			}
-			if record.hasCommitBehindBarrier() {
-				run.incrementCount(fmt.Sprintf(barrierCounter, record.proposal.Strategy))
-			}
-			if record.countCommits(record.landingIndex) > 0 {
-				run.incrementCount(fmt.Sprintf(interleavedCounter, record.proposal.Strategy))
-			}
+			run.countLanding(record)
 		}
+	}
+}
+
+func (run *testRun) countLanding(record *caseRecord) {
+	run.incrementCount(fmt.Sprintf(landedCounter, record.proposal.Strategy))
+	for point := range largeTablePoints {
+		if record.proposal.Strategy == model.StrategyShadow && slices.Contains(record.pointNames, point) {
+			run.incrementCount(fmt.Sprintf(reachedCounter, point))
+		}
+	}
+	if record.proposal.Strategy == model.StrategyShadow && slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance }) {
+		run.incrementCount(fmt.Sprintf(reachedCounter, "maintenance"))
+	}
+	if slices.ContainsFunc(record.proposal.Attempts, func(attempt model.Attempt) bool { return strings.Contains(attempt.Detail, ", try ") }) {
+		run.incrementCount(fmt.Sprintf("%s: landed after a rollback to a savepoint", record.proposal.Strategy))
+	}
+	if slices.ContainsFunc(record.transactions, func(other *transactionRecord) bool { return other.IsMaintenance && len(other.commandTags) > 0 }) {
+		run.incrementCount(fmt.Sprintf("%s: landed after an interrupted DETACH", record.proposal.Strategy))
+	}
+	if record.hasCommitBehindBarrier() {
+		run.incrementCount(fmt.Sprintf(barrierCounter, record.proposal.Strategy))
+	}
+	if record.countCommits(record.landingIndex) > 0 {
+		run.incrementCount(fmt.Sprintf(interleavedCounter, record.proposal.Strategy))
 	}
 }
 
