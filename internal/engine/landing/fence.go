@@ -39,7 +39,10 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	a.isFenced = true
 	failpoint.Inject("landing_before_fence")
 	if !failpoint.IsEnabled("defect_no_fence") {
-		a.queueTableLocks(batch)
+		err = a.queueTableLocks(ctx, batch)
+		if err != nil {
+			return err
+		}
 		a.queueLocks(batch, locks, closesGate)
 	}
 	a.queueBarrierInputs(batch)

@@ -20,7 +20,7 @@ type Staged interface {
 	ListFencedSteps() []execution.Step
 	// GetFencedSQL returns the SQL of such a query on the shadow tables, or "" for the query as written.
 	GetFencedSQL(execution.Step) string
-	// NeedsGate is true if the proposal reads a table that QueueLocks does not lock.
+	// NeedsGate is true if the proposal reads a table that LockTables does not lock.
 	NeedsGate() bool
 	// PrepareSession is called outside a transaction. No code of the proposal
 	// runs in session between this call and QueueRepair.
@@ -30,8 +30,8 @@ type Staged interface {
 	PrepareTransaction(ctx context.Context, session *execution.Session, runFence FenceRunner) error
 	// PrepareFence does the transaction's work that blocks no customer.
 	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
-	// QueueLocks locks the tables that will be swapped.
-	QueueLocks(batch *pgx.Batch)
+	// LockTables adds to batch the locks on the tables that will be swapped. It may call sendBatch, which executes and empties batch.
+	LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
 	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
 	// CompleteResult adds the staged steps to the result of the fenced ones.
@@ -124,12 +124,17 @@ func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
 	})
 }
 
-func (a *attempt) queueTableLocks(batch *pgx.Batch) {
+func (a *attempt) queueTableLocks(ctx context.Context, batch *pgx.Batch) error {
 	a.queueFileLocks(batch)
-	if a.request.Staged != nil {
-		a.guard.QueueActivity(batch, "locking the tables to swap")
-		a.request.Staged.QueueLocks(batch)
+	if a.request.Staged == nil {
+		return nil
 	}
+	a.guard.QueueActivity(batch, "locking the tables to swap")
+	return a.request.Staged.LockTables(ctx, batch, func() error {
+		err := a.transaction.Send(ctx, batch)
+		*batch = pgx.Batch{}
+		return err
+	})
 }
 
 func (a *attempt) queueStagedQueries(batch *pgx.Batch) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/engine/execution"
 )
@@ -18,11 +19,14 @@ const (
 	// Setting statement_index to text makes the capture trigger of any live table fail.
 	enterSQL = `SELECT set_config('pgland.shadow_secret', $1, true), set_config('pgland.statement_index', 'staging', true),
 		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('random_page_cost', '0.25', true),
-		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true), set_config('jit', 'off', true)`
-	verifyJobSQL = `SELECT pgland_shadow.verify_job($1, $2)`
-	leaveSQL     = `SELECT set_config(name, NULL, true)
+		set_config('max_parallel_workers_per_gather', '0', true), set_config('work_mem', '64MB', true), set_config('jit', 'off', true),
+		set_config('enable_hashagg', 'off', true), set_config('enable_memoize', 'off', true)`
+	// allowHashingSQL is for ranges. A repair would spend longer on allocating such hash tables than on its keys.
+	allowHashingSQL = `SELECT set_config('enable_hashagg', 'on', true), set_config('enable_memoize', 'on', true)`
+	verifyJobSQL    = `SELECT pgland_shadow.verify_job($1, $2)`
+	leaveSQL        = `SELECT set_config(name, NULL, true)
 		FROM unnest('{pgland.shadow_secret, pgland.statement_index, plan_cache_mode, random_page_cost, max_parallel_workers_per_gather, work_mem, jit,
-		  enable_seqscan, enable_bitmapscan, enable_hashjoin, enable_mergejoin}' || $1::text[]) name`
+		  enable_seqscan, enable_bitmapscan, enable_hashjoin, enable_mergejoin, enable_hashagg, enable_memoize}' || $1::text[]) name`
 	// With 'off', pgland's own statements use indexes whatever the estimates are.
 	allowScansSQL = `SELECT set_config('enable_seqscan', $1, true), set_config('enable_bitmapscan', $1, true),
 		set_config('enable_hashjoin', $1, true), set_config('enable_mergejoin', $1, true)`
@@ -83,6 +87,7 @@ type stagingBatch struct {
 // prepareStatements prepares every statement that the batches of a worker, or else those of the landing's session, repeat.
 func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWorker bool) error {
 	statements := []string{verifyJobSQL, enterSQL, leaveSQL, allowScansSQL, labelRowsSQL, j.formatUnseenDifferences()}
+	statements = slices.Concat(statements, []string{allowHashingSQL, selectSnapshotsSQL, selectClockSQL}, j.listMarkerStatements())
 	for _, s := range j.listRepairedScripts() {
 		statements = append(statements, s.listRepairStatements(isWorker)...)
 		if isWorker {
@@ -105,8 +110,27 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWor
 				return fmt.Errorf("prepare %.80q: %w", sql, err)
 			}
 		}
-		return nil
+		return j.prepareChecks(ctx, connection)
 	})
+}
+
+// prepareChecks prepares those of the repairs. A report shows their rows, so it makes pgx request each column as text.
+func (j *job) prepareChecks(ctx context.Context, connection *pgx.Conn) error {
+	for _, s := range j.listRepairedScripts() {
+		for _, step := range s.repairSteps {
+			if step.kind != kindCheck {
+				continue
+			}
+			description, err := connection.Prepare(ctx, step.sql, step.sql)
+			if err != nil {
+				return fmt.Errorf("prepare %.80q: %w", step.sql, err)
+			}
+			for index := range description.Fields {
+				description.Fields[index].DataTypeOID = pgtype.TextOID
+			}
+		}
+	}
+	return nil
 }
 
 func (j *job) listRepairedScripts() []*script {

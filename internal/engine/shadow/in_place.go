@@ -93,9 +93,11 @@ type inPlaceScript struct {
 	// definitions create a table of pending rows, one with the location of each inserted row, and a function that moves rows between them.
 	definitions []string
 	loadAll     string
-	// loadChanges takes the snapshot in which loadAll ran. write takes the job's ID and secret.
+	// loadChanges takes the snapshot of the last load. write takes the job's ID and secret.
 	loadChanges string
 	write       string
+	// clear removes the dead pending rows, which each later write would scan.
+	clear string
 	// isEarly is true if loadAll runs before the fence.
 	isEarly bool
 }
@@ -122,10 +124,12 @@ func (p *plan) newInPlaceScript(f *fragment, jobID int64) inPlaceScript {
 			  SELECT * FROM %s c WHERE pgland_transaction_id <> pg_current_xact_id() UNION ALL SELECT * FROM %s WHERE pgland_transaction_id = pg_current_xact_id()) c
 			WINDOW equal AS (PARTITION BY %s)) c WHERE pgland_number <= abs(pgland_difference)`,
 			pending, selectUnseen(f.stored.getChangesName(w), "true"), f.stored.getChangesName(w), digest),
-		write: fmt.Sprintf(`SELECT pgland_shadow.write_in_place($1, $2, %d::oid, '%s()', array_agg(l.table_oid), array_agg(l.location))
-			FROM (SELECT %s AS digest, count(*) FROM %s WHERE NOT pgland_is_added GROUP BY 1) removed,
-			  LATERAL (SELECT * FROM %s WHERE digest = removed.digest LIMIT removed.count) l
-			HAVING EXISTS (SELECT FROM %[4]s)`, t.OID, function, digest, pending, located),
+		write: fmt.Sprintf(`WITH withdrawn AS (DELETE FROM %s WHERE ctid = ANY (ARRAY(
+			  SELECT l.ctid FROM (SELECT %s AS digest, count(*) FROM %s WHERE NOT pgland_is_added GROUP BY 1) removed,
+			    LATERAL (SELECT ctid FROM %[1]s WHERE digest = removed.digest LIMIT removed.count) l)) RETURNING *)
+			SELECT pgland_shadow.write_in_place($1, $2, %[4]d::oid, '%s()', array_agg(table_oid), array_agg(location))
+			FROM withdrawn HAVING EXISTS (SELECT FROM %[3]s)`, located, digest, pending, t.OID, function),
+		clear:   `TRUNCATE ` + pending,
 		isEarly: !p.readsLiveRows(t),
 	}
 }
@@ -143,8 +147,8 @@ func (j *job) prepareInPlaceWrites(ctx context.Context, connection *pgx.Conn) er
 	return connection.SendBatch(ctx, batch).Close()
 }
 
-// queueEarlyInserts inserts the rows that can precede the fence. No repair may run meanwhile.
-func (j *job) queueEarlyInserts(batch *pgx.Batch) {
+// queueEarlyInserts inserts the rows that can precede the fence, or unless isFirst applies their changes. No repair may run meanwhile.
+func (j *job) queueEarlyInserts(batch *pgx.Batch, isFirst bool) {
 	if !j.writesInPlace {
 		return
 	}
@@ -152,10 +156,19 @@ func (j *job) queueEarlyInserts(batch *pgx.Batch) {
 	inserts.queueEntry()
 	batch.Queue(`SELECT pg_current_snapshot()::text`).QueryRow(func(row pgx.Row) error { return row.Scan(&j.insertedSnapshot) })
 	for _, s := range j.inPlaceScripts {
-		if s.isEarly {
+		if !s.isEarly {
+			continue
+		}
+		if isFirst {
 			batch.Queue(s.loadAll)
 			batch.Queue(s.write, j.id, j.secret).Query(j.readEarlyInsert)
+			batch.Queue(s.clear)
+			// The fence then has the plans that clear has invalidated.
+			batch.Queue(s.loadChanges, futureSnapshot)
+		} else {
+			batch.Queue(s.loadChanges, j.insertedSnapshot)
 		}
+		batch.Queue(s.write, j.id, j.secret).Query(j.readEarlyInsert)
 	}
 	inserts.queueExit()
 }

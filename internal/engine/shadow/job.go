@@ -91,7 +91,8 @@ type job struct {
 	lockQueue        fence.LockQueue
 	stopHotRowSearch func()
 	stopSampling     func()
-	lockFailureCount int
+	lockOrder        lockOrder
+	roundTimes       roundTimes
 	space            *primaryload.SpaceWatcher
 	nodes            nodeList
 	yields           yieldCounts
@@ -191,7 +192,7 @@ func (j *job) fillCopies(ctx context.Context) error {
 	}
 	failpoint.Inject("shadow_after_staging")
 	limiter.setPhase("repairing the rows that changed meanwhile")
-	return j.catchUp(ctx)
+	return j.limitBacklog(ctx)
 }
 
 // connect opens the sessions, and makes the plan for the primary's schema.
@@ -234,6 +235,9 @@ func (j *job) connect(ctx context.Context) (err error) {
 	customSettingNames = addDistinct(customSettingNames, j.routines.ListSettingNames()...)
 	if err := j.pinSettings(ctx, j.workers[0], customSettingNames); err != nil {
 		return err
+	}
+	if j.stager.adjustLimits != nil {
+		j.stager.adjustLimits(&j.limits)
 	}
 	return j.openWorkers(ctx, connect)
 }

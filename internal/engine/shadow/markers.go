@@ -7,13 +7,18 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/engine/execution"
 )
 
 // maxMarkedRows is the number of rows of one leaf that are marked, one after another,
 // before it keeps its placeholder because customers keep deleting them.
 const maxMarkedRows = 4
 
-const changePlaceholdersSQL = `SELECT pgland_shadow.change_placeholders($1, $2, $3)`
+const (
+	changePlaceholdersSQL = `SELECT pgland_shadow.change_placeholders($1, $2, $3)`
+	selectIsEmptySQL      = `SELECT leaf, pg_relation_size(leaf) + pg_relation_size(copy) = 0`
+)
 
 // markerState is a job's record of its markers.
 type markerState struct {
@@ -32,12 +37,16 @@ type markerState struct {
 //
 // A leaf that has had no row in the table or the copy is the same in both, and needs no marker.
 
+// formatUnmarkedLeaves returns a FROM clause for those of the leaves $1 of t whose copies have no marker.
+func (j *job) formatUnmarkedLeaves(t *table) string {
+	return fmt.Sprintf(` FROM unnest($1::oid[]) leaf, to_regclass('pgland_shadow.copy_%d_' || leaf) copy
+		WHERE copy <> ALL (ARRAY(SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL))`, j.id, getObjectName("copy", j.id, t.OID))
+}
+
 // queueUnmarkedLeaves calls report with the leaves of each table that lack a marker and need one.
 func (b *stagingBatch) queueUnmarkedLeaves(report func(leafOIDs []uint32) error) {
 	for _, t := range b.job.listSwappedTables() {
-		sql := fmt.Sprintf(`SELECT leaf, pg_relation_size(leaf) + pg_relation_size(copy) = 0 FROM unnest($1::oid[]) leaf, to_regclass('pgland_shadow.copy_%d_' || leaf) copy
-			WHERE copy <> ALL (ARRAY(SELECT tableoid FROM %s WHERE pgland_marker IS NOT NULL))`, b.job.id, getObjectName("copy", b.job.id, t.OID))
-		b.Queue(sql, t.listLeafOIDs()).Query(func(rows pgx.Rows) error {
+		b.Queue(selectIsEmptySQL+b.job.formatUnmarkedLeaves(t), t.listLeafOIDs()).Query(func(rows pgx.Rows) error {
 			var unmarkedOIDs []uint32
 			var leafOID uint32
 			var isEmpty bool
@@ -56,6 +65,20 @@ func (b *stagingBatch) queueUnmarkedLeaves(report func(leafOIDs []uint32) error)
 		})
 	}
 	b.job.markers.emptyLeafOIDs = nil
+}
+
+// markFirstRows marks a row in each copy that has one by now, so that older snapshots can end during the staging.
+func (j *job) markFirstRows(ctx context.Context, worker *execution.Session) error {
+	batch := j.beginBatch()
+	for _, t := range j.listSwappedTables() {
+		batch.Queue(`SELECT pgland_shadow.mark_row(copy)`+j.formatUnmarkedLeaves(t), t.listLeafOIDs())
+	}
+	err := batch.commit(ctx, worker)
+	if err != nil {
+		return err
+	}
+	_, err = j.stager.Pool.Exec(ctx, changePlaceholdersSQL+`, set_config('synchronous_commit', 'off', true)`, j.id, nil, nil)
+	return err
 }
 
 // addMarkers gives one to the leaves that lack it. If there are any, the barrier must pass again.
@@ -128,20 +151,45 @@ func (j *job) markRow(ctx context.Context, leafOID uint32, maxCount int) (isMark
 // queueKeepingMarks calls queueWrites, and then marks another row in each leaf whose marked row those writes have
 // deleted. Both commit together, so every snapshot sees a marker, and the barrier need not pass again.
 func (b *stagingBatch) queueKeepingMarks(queueWrites func()) {
-	tables := b.job.listSwappedTables()
-	if b.mode != modeStage || len(tables) == 0 {
+	if b.mode != modeStage {
 		queueWrites()
 		return
 	}
+	saveSQL, restoreSQL := b.job.formatMarkKeeping()
+	b.Queue(saveSQL)
+	queueWrites()
+	b.Queue(restoreSQL)
+}
+
+// formatMarkKeeping returns the statements before and after the writes of queueKeepingMarks.
+func (j *job) formatMarkKeeping() (saveSQL, restoreSQL string) {
 	var queries []string
-	for _, t := range tables {
-		queries = append(queries, `SELECT tableoid FROM `+getObjectName("copy", b.job.id, t.OID)+` WHERE pgland_marker = 1`)
+	for _, t := range j.listSwappedTables() {
+		queries = append(queries, `SELECT tableoid FROM `+getObjectName("copy", j.id, t.OID)+` WHERE pgland_marker = 1`)
 	}
 	markedCopiesSQL := strings.Join(queries, " UNION ALL ")
-	b.Queue(`SELECT set_config('pgland.marked_copies', ARRAY(` + markedCopiesSQL + `)::text, true)`)
-	queueWrites()
-	b.Queue(`SELECT pgland_shadow.mark_row(copy_oid)
-		FROM (SELECT unnest(current_setting('pgland.marked_copies')::oid[]) EXCEPT (` + markedCopiesSQL + `)) unmarked (copy_oid)`)
+	return `SELECT set_config('pgland.marked_copies', ARRAY(` + markedCopiesSQL + `)::text, true)`, `SELECT pgland_shadow.mark_row(copy_oid)
+		FROM (SELECT unnest(current_setting('pgland.marked_copies')::oid[]) EXCEPT (` + markedCopiesSQL + `)) unmarked (copy_oid)`
+}
+
+// listMarkerRemovals returns statements that do nothing if $1 is true.
+func (j *job) listMarkerRemovals() (statements []string) {
+	for _, t := range j.listSwappedTables() {
+		copyName := getObjectName("copy", j.id, t.OID)
+		statements = append(statements,
+			`DELETE FROM `+copyName+` WHERE pgland_marker = 0 AND NOT $1`, `UPDATE `+copyName+` SET pgland_marker = NULL WHERE pgland_marker = 1 AND NOT $1`)
+	}
+	return statements
+}
+
+// listMarkerStatements returns those that rounds and fences repeat.
+func (j *job) listMarkerStatements() []string {
+	saveSQL, restoreSQL := j.formatMarkKeeping()
+	statements := append(j.listMarkerRemovals(), saveSQL, restoreSQL)
+	for _, t := range j.listSwappedTables() {
+		statements = append(statements, selectIsEmptySQL+j.formatUnmarkedLeaves(t))
+	}
+	return statements
 }
 
 // queueMarkerRemoval is part of the swap's transaction. Unless isDryRun, it fails if a marker is missing.
@@ -154,10 +202,8 @@ func (j *job) queueMarkerRemoval(batch *pgx.Batch, isDryRun bool) {
 		}
 		return newLockContention("a table has no row that is marked for old snapshots")
 	})
-	for _, t := range j.listSwappedTables() {
-		copyName := getObjectName("copy", j.id, t.OID)
-		batch.Queue(`DELETE FROM `+copyName+` WHERE pgland_marker = 0 AND NOT $1`, isDryRun)
-		batch.Queue(`UPDATE `+copyName+` SET pgland_marker = NULL WHERE pgland_marker = 1 AND NOT $1`, isDryRun)
+	for _, sql := range j.listMarkerRemovals() {
+		batch.Queue(sql, isDryRun)
 	}
 	removal.queueExit()
 }

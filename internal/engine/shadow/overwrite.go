@@ -21,23 +21,42 @@ func (p *plan) comparesWrites(t *table) bool {
 
 // formatComparedWrites returns a query for the updates and deletes of a batch that the overwrite rule needs, or "". It has the
 // position, the old and the new row, whether the write is the row's first, and whether the live row precedes the submission.
-func (p *plan) formatComparedWrites(u *unit) string {
+func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
 	t := u.table
 	if !u.isMirrored() || !p.comparesWrites(t) {
 		return ""
 	}
-	isUnchanged := "false"
-	if p.program.OldestRunningXID != "" {
-		isUnchanged = t.expand(`EXISTS (SELECT FROM {table} t WHERE {t=s} AND pg_catalog.age(t.xmin) > pg_catalog.age(%s::pg_catalog.xid8::pg_catalog.xid)
-			AND t.tableoid = ANY ((SELECT pgland.filter_unchanged_tables(ARRAY[%s]::pg_catalog.oid[], %[1]s))::pg_catalog.oid[]) OFFSET 0)`,
-			syntax.QuoteLiteral(p.program.OldestRunningXID), t.formatLeafOIDs())
-	}
+	isUnchanged := p.formatIsUnchanged(t, isRange)
 	condition := "true"
 	if p.program.Overwrites.SkipsUnchangedRows(t.Table) {
 		condition = "NOT " + isUnchanged
+		isUnchanged = "false"
 	}
 	return fmt.Sprintf(`SELECT statement_position, old_row, new_row, is_original, is_original AND is_unchanged
-		FROM %s q (table_oid, statement_position, old_row, new_row, is_original, is_unchanged)`, t.formatOwnWrites(isUnchanged, condition))
+		FROM %s q (table_oid, statement_position, old_row, new_row, is_original, is_unchanged)`, p.formatOwnWrites(t, isUnchanged, condition))
+}
+
+// formatIsUnchanged returns the condition that the live row of the replaced row s precedes the submission.
+// With isRange, one scan between the first and the last replaced key takes the place of a search for each key.
+func (p *plan) formatIsUnchanged(t *table, isRange bool) string {
+	if p.program.OldestRunningXID == "" {
+		return "false"
+	}
+	isOld := fmt.Sprintf(`(pg_catalog.age(t.xmin) > pg_catalog.age(%s::pg_catalog.xid8::pg_catalog.xid)
+		AND t.tableoid = ANY ((SELECT pgland.filter_unchanged_tables(ARRAY[%s]::pg_catalog.oid[], %[1]s))::pg_catalog.oid[]))`,
+		syntax.QuoteLiteral(p.program.OldestRunningXID), t.formatLeafOIDs())
+	if !isRange {
+		return t.expand(`EXISTS (SELECT FROM {table} t WHERE {t=s} AND %s OFFSET 0)`, isOld)
+	}
+	var firstKey []string
+	var lastKey []string
+	for _, column := range t.listKeyColumns("k") {
+		firstKey = append(firstKey, t.expand(`(SELECT %s FROM {replaced} k ORDER BY {k.key} LIMIT 1)`, column))
+		lastKey = append(lastKey, t.expand(`(SELECT %s FROM {replaced} k ORDER BY %s DESC LIMIT 1)`, column, strings.Join(t.listKeyColumns("k"), " DESC, ")))
+	}
+	// PostgreSQL expects few elements in an array, and so hashes them whatever the size of the table is.
+	return t.expand(`(({s.origin} IN (SELECT pg_catalog.unnest(ARRAY(SELECT {t.origin} FROM {table} t WHERE %s AND %s AND %s IS NOT TRUE)))) IS FALSE)`,
+		t.formatKeyBound(">=", firstKey), t.formatKeyBound("<=", lastKey), isOld)
 }
 
 func (t *table) formatLeafOIDs() string {
@@ -52,7 +71,11 @@ func (t *table) formatLeafOIDs() string {
 func (b *stagingBatch) queueOverwriteRule(s *script) {
 	clock := overwrite.Clock{StartedAt: b.job.now}
 	b.Queue(selectClockSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&clock.Now, (*int64)(&clock.ZoneOffset)) })
-	b.Queue(s.listUpdates).Query(func(rows pgx.Rows) error {
+	sql := s.listUpdates
+	if b.isRange {
+		sql = s.listRangeUpdates
+	}
+	b.Queue(sql).Query(func(rows pgx.Rows) error {
 		recorder := b.job.program.Overwrites.NewRecorder()
 		err := recorder.RecordBatch(clock, func(record func(overwrite.Write) error) error {
 			write := overwrite.Write{Table: s.table.Table}

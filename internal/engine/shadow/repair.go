@@ -26,12 +26,20 @@ const (
 )
 
 // catchUp repairs until more rounds would not leave less for the fence.
-func (j *job) catchUp(ctx context.Context) error {
+func (j *job) catchUp(ctx context.Context) error { return j.repairBelow(ctx, j.limits.fewKeys) }
+
+// limitBacklog is for a job that must wait anyway. Each further round would add a version of each busy row to the copies.
+func (j *job) limitBacklog(ctx context.Context) error {
+	return j.repairBelow(ctx, j.limits.maxDividedKeys)
+}
+
+// repairBelow repairs until a round has had fewer than targetKeyCount keys, or the rounds no longer shrink.
+func (j *job) repairBelow(ctx context.Context, targetKeyCount int64) error {
 	err := cmp.Or(j.space.GetRefusal(), j.checkMirror(ctx))
 	if err != nil {
 		return err
 	}
-	err = j.repairUntilFewKeys(ctx)
+	err = j.repeatRounds(ctx, targetKeyCount)
 	_, isRefusal := errors.AsType[*model.Refusal](err)
 	if err == nil || isRefusal || !j.mirror.isRunning() {
 		return err
@@ -40,25 +48,25 @@ func (j *job) catchUp(ctx context.Context) error {
 	return errors.Join(newLockContention(err.Error()), j.stopMirror(ctx))
 }
 
-func (j *job) repairUntilFewKeys(ctx context.Context) error {
-	// Keys that each round defers again are decided by one transaction for all keys.
-	const maxDeferringRounds = 3
+func (j *job) repeatRounds(ctx context.Context, targetKeyCount int64) error {
 	leastCount := int64(maxLoggedKeys)
 	for stalledCount := 0; ; {
-		hasDeferredKeys := j.deferredKeyCount.Swap(0) > 0
-		keyCount, err := j.repairRound(ctx, hasDeferredKeys && stalledCount >= maxDeferringRounds)
+		keyCount, err := j.repairRound(ctx, stalledCount)
+		if errors.Is(err, errPartFailed) {
+			continue
+		}
 		// Customers can still be inside a mirror that was just stopped.
 		if isConflict(err) && !j.mirror.isRunning() && stalledCount < maxBatchFailures {
 			stalledCount++
 			continue
 		}
-		if err != nil || keyCount < j.limits.fewKeys {
+		if err != nil || keyCount < targetKeyCount {
 			return err
 		}
 		if keyCount >= leastCount {
 			stalledCount++
 		}
-		isShort := keyCount <= min(j.limits.maxRoundKeys, leastCount+leastCount*int64(stalledCount)/8)
+		isShort := keyCount <= min(j.limits.maxDividedKeys, leastCount+leastCount*int64(stalledCount)/8)
 		if (stalledCount > 0 && isShort) || stalledCount >= maxBatchFailures {
 			return nil
 		}
@@ -66,60 +74,97 @@ func (j *job) repairUntilFewKeys(ctx context.Context) error {
 	}
 }
 
-// repairRound repairs the keys that are in the logs now, and returns their number. If there are few,
-// or with isUndivided, it does so in one transaction, whose failure is true of a state that existed.
-func (j *job) repairRound(ctx context.Context, isUndivided bool) (int64, error) {
-	worker := j.workers[0]
-	var snapshot string
-	var ownSnapshot string
-	batch := j.beginBatch()
-	batch.Queue(selectSnapshotsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&snapshot, &ownSnapshot) })
-	var differences map[uint32]int64
-	batch.queueRowCounts(&differences)
-	batch.queueLoggedKeys(j.repairedSnapshot)
-	err := worker.GetConnection().SendBatch(ctx, batch.Batch).Close()
-	if err != nil {
-		worker.Rollback(ctx)
-		return 0, err
-	}
-	j.rowCounts = rowCounts{snapshot: snapshot, differences: differences}
-	keyCount := batch.loadedKeyCount
-	batch.Batch = &pgx.Batch{}
-	if keyCount <= j.limits.maxRoundKeys || isUndivided {
-		batch.queueKeepingMarks(batch.queueRepair)
-	} else {
-		err = j.repairInChunks(ctx, batch)
-		if err != nil {
-			return 0, err
-		}
-		batch = j.beginBatch()
-	}
-	if !j.mirror.isRunning() {
-		batch.queueProgress(progressRound, 0, &j.repairedSnapshot)
-	}
-	err = batch.commit(ctx, worker)
-	if err == nil {
-		j.repairedSnapshot = ownSnapshot
-	}
-	return keyCount, err
+// round has the keys that were in the logs at one snapshot.
+type round struct {
+	// listing continues the first worker's transaction, which has that snapshot.
+	listing  *stagingBatch
+	snapshot string
+	// ownSnapshot also sees that transaction.
+	ownSnapshot string
+	// keys are in the order of their index.
+	keys     map[*script][]string
+	keyCount int64
 }
 
-// repairInChunks commits listing, whose transaction has loaded the keys, and repairs them in parallel.
-// Removing all of them first leaves no outdated row except those that changed after its snapshot.
-//
-// Some keys are found by searching the staged rows, which this changes. So listing logs every key
-// under its own transaction ID, and they stay pending until the whole round has succeeded.
-func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch) error {
-	keys := map[*script][]string{}
-	for _, s := range j.scripts {
-		listing.queueTotalChanges(s)
-		listing.Queue(s.deferLoadedKeys)
-		listing.Queue(`SELECT ROW(k.*)::text FROM ` + s.getKeysName(workspace{schema: temporarySchema}) + ` k ORDER BY ROW(k.*)`).Query(func(rows pgx.Rows) (err error) {
-			keys[s], err = pgx.CollectRows(rows, pgx.RowTo[string])
-			return err
+// beginRound leaves the first worker's transaction open, unless it fails.
+func (j *job) beginRound(ctx context.Context) (*round, error) {
+	batch := j.beginBatch()
+	batch.snapshot = j.repairedSnapshot
+	current := &round{listing: batch, keys: map[*script][]string{}}
+	batch.Queue(selectSnapshotsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&current.snapshot, &current.ownSnapshot) })
+	var differences map[uint32]int64
+	batch.queueRowCounts(&differences)
+	for _, s := range j.listRepairedScripts() {
+		batch.Queue(s.listLoggedKeys, batch.snapshot, nil).Query(func(rows pgx.Rows) (err error) {
+			current.keys[s], err = pgx.CollectRows(rows, pgx.RowTo[string])
+			return cmp.Or(err, batch.countLoadedKeys(rows.CommandTag()))
 		})
 	}
-	err := listing.commit(ctx, j.workers[0])
+	if !j.mirror.isRunning() {
+		batch.queueProgress(progressRound, 0, &batch.snapshot)
+	}
+	err := batch.send(ctx, j.workers[0])
+	if err != nil {
+		return nil, err
+	}
+	j.rowCounts = rowCounts{snapshot: current.snapshot, differences: differences}
+	current.keyCount = batch.loadedKeyCount
+	batch.Batch = &pgx.Batch{}
+	return current, nil
+}
+
+// repairRound repairs the keys that are in the logs now, and returns their number.
+// stalledCount is the number of earlier rounds that were no smaller than their predecessors.
+func (j *job) repairRound(ctx context.Context, stalledCount int) (int64, error) {
+	// Keys that each round defers again are decided by one transaction, however many keys that has.
+	const maxDeferringRounds = 3
+	hasDeferredKeys := j.deferredKeyCount.Swap(0) > 0
+	current, err := j.beginRound(ctx)
+	if err != nil {
+		return 0, err
+	}
+	j.roundTimes.parts = nil
+	isSmall := current.keyCount <= j.limits.maxRoundKeys
+	switch {
+	case !hasDeferredKeys && j.canDivideRound(current.keyCount):
+		err = j.repairInParts(ctx, current, j.workers[:j.countParts(current.keyCount)])
+	case isSmall || (hasDeferredKeys && stalledCount >= maxDeferringRounds):
+		err = j.repairUndivided(ctx, current)
+	default:
+		err = j.repairInChunks(ctx, current)
+	}
+	return current.keyCount, err
+}
+
+// repairUndivided uses one transaction, whose failure is true of a state that existed.
+func (j *job) repairUndivided(ctx context.Context, current *round) error {
+	batch := current.listing
+	for s, keys := range current.keys {
+		if len(keys) > 0 {
+			batch.Queue(s.loadKeys, keys)
+		}
+	}
+	batch.queueKeepingMarks(batch.queueRepair)
+	err := batch.commit(ctx, j.workers[0])
+	if err == nil {
+		j.repairedSnapshot = current.ownSnapshot
+	}
+	return err
+}
+
+// repairInChunks repairs one unit after another, each in paced transactions of all workers.
+// Removing all keys first leaves no outdated row except those that changed after the round's snapshot.
+//
+// A lookup finds some keys by searching the staged rows, which this changes. So the listing logs those
+// under its own transaction ID, and they stay pending until the whole round has succeeded.
+func (j *job) repairInChunks(ctx context.Context, current *round) error {
+	for _, s := range j.scripts {
+		current.listing.queueTotalChanges(s)
+		if len(s.lookups) > 0 {
+			current.listing.Queue(s.deferKeys, current.keys[s])
+		}
+	}
+	err := current.listing.commit(ctx, j.workers[0])
 	var passes []func(*stagingBatch, *script)
 	if !j.mirror.isRunning() && slices.ContainsFunc(j.listSwappedTables(), (*table).canHaveStaleConflict) {
 		passes = append(passes, func(batch *stagingBatch, s *script) { batch.queueRemoval(s) })
@@ -131,8 +176,11 @@ func (j *job) repairInChunks(ctx context.Context, listing *stagingBatch) error {
 	})
 	for _, queue := range passes {
 		for index := 0; err == nil && index < len(j.scripts); index++ {
-			err = j.runChunks(ctx, j.scripts[index], keys[j.scripts[index]], queue)
+			err = j.runChunks(ctx, j.scripts[index], current.keys[j.scripts[index]], queue)
 		}
+	}
+	if err == nil {
+		j.repairedSnapshot = current.ownSnapshot
 	}
 	return err
 }

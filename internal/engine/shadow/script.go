@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -21,13 +22,12 @@ type script struct {
 	findNextKey [2]string
 	fillRange   [2]string
 	deferRange  [2]string
-	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys both.
+	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys and listLoggedKeys both.
 	loadKeys         string
 	deferKeys        string
 	loadLoggedKeys   string
+	listLoggedKeys   string
 	findTotalChanges []totalChange
-	// deferLoadedKeys logs the keys that are loaded.
-	deferLoadedKeys string
 	// loadDerivedKeys adds the keys that the transaction's own repairs of earlier units affect.
 	loadDerivedKeys string
 	listKeys        string
@@ -46,9 +46,10 @@ type script struct {
 	compare      string
 	// listWrites returns the table, operation and key hashes of all row writes.
 	listWrites string
-	// listUpdates returns the writes to which the overwrite rule applies, and listRows all.
-	listUpdates string
-	listRows    string
+	// listUpdates and listRangeUpdates return the writes to which the overwrite rule applies, and listRows all.
+	listUpdates      string
+	listRangeUpdates string
+	listRows         string
 	// completions follow the last range.
 	completions []string
 }
@@ -85,6 +86,7 @@ func (p *plan) newScript(u *unit, jobID int64) *script {
 			s.completions = append(s.completions, step.derived.listCompletions(w)...)
 		}
 	}
+	p.addDefaultKeeping(s, w)
 	for _, step := range u.copyGuards {
 		s.checkCopy = append(s.checkCopy, p.bindStep(w, u, step))
 	}
@@ -98,7 +100,8 @@ func (p *plan) newScript(u *unit, jobID int64) *script {
 		s.removeAdded = append(s.removeAdded, added.formatCopyRemoval(w, u.formatRemoval(w, added.getOriginsName(w))))
 		s.storeAdded = append(s.storeAdded, added.listStores(w, added.getName(w))...)
 	}
-	s.listUpdates = p.formatComparedWrites(u)
+	s.listUpdates = p.formatComparedWrites(u, false)
+	s.listRangeUpdates = p.formatComparedWrites(u, true)
 	s.listRows = u.formatRowWrites(w, func(*table) bool { return p.expected.storesRows })
 	p.buildLoads(s, w)
 	s.buildCounts(w)
@@ -146,7 +149,7 @@ func (p *plan) buildReads(s *script, w workspace) {
 func (u *unit) formatRowWrites(w workspace, isSelected func(*table) bool) string {
 	var queries []string
 	if u.isMirrored() && isSelected(u.table) {
-		queries = append(queries, u.table.formatOwnWrites(u.table.formatOrigin("s"), "true"))
+		queries = append(queries, u.table.formatRepeatedWrites(u.table.formatOrigin("s"), "true"))
 	}
 	for _, added := range u.fragments {
 		if !added.table.isLocal && isSelected(added.table) {
@@ -161,7 +164,21 @@ func (u *unit) formatRowWrites(w workspace, isSelected func(*table) bool) string
 }
 
 // formatOwnWrites is formatRowWrites for the replaced rows s of t that meet condition, with lastColumn in place of the origin.
-func (t *table) formatOwnWrites(lastColumn, condition string) string {
+func (p *plan) formatOwnWrites(t *table, lastColumn, condition string) string {
+	if p.mayWriteRowTwice(t) {
+		return t.formatRepeatedWrites(lastColumn, condition)
+	}
+	return t.expand(`(SELECT %d::oid, s.pgland_statement, pgland.format_record(ROW(%s))::text, CASE WHEN NOT s.pgland_is_deleted THEN pgland.format_record(ROW(%s))::text END, true, %s
+		FROM {replaced} s LEFT JOIN {work} t ON {s=t} WHERE %s)`, t.OID, joinColumns("s", t.ListColumnNames()), joinColumns("t", t.ListColumnNames()), lastColumn, condition)
+}
+
+// mayWriteRowTwice takes a table that is modified.
+func (p *plan) mayWriteRowTwice(t *table) bool {
+	return len(t.ownWrites) > 1 || p.statementIndexes[t.ownWrites[0].position-1] == footprint.InTrigger
+}
+
+// formatRepeatedWrites is formatOwnWrites for any number of writes to a row.
+func (t *table) formatRepeatedWrites(lastColumn, condition string) string {
 	// A row's version after a write is the one that the next write replaced.
 	return t.expand(`(SELECT %d::oid, s.pgland_statement, pgland.format_record(ROW(%s))::text,
 		  CASE WHEN NOT s.pgland_is_deleted THEN coalesce(lead(pgland.format_record(ROW(%[2]s))::text) OVER versions, pgland.format_record(ROW(%s))::text) END,
@@ -174,9 +191,11 @@ func (t *table) formatOwnWrites(lastColumn, condition string) string {
 func (p *plan) buildLoads(s *script, w workspace) {
 	keys := s.getKeysName(w)
 	inScope := "true"
+	order := "1"
 	logged := []string{`SELECT unnest($2::text[])`, `SELECT origin FROM ` + selectUnseen(fmt.Sprintf("pgland_shadow.deferred_%d", w.jobID), fmt.Sprint("unit = ", s.number)) + ` d`}
 	if s.table != nil {
 		inScope = s.table.getScopeCondition()
+		order = s.table.expand(`{k.key}`)
 		logged = append(logged, s.table.expand(`SELECT {t.origin} FROM %s t`, selectUnseen(getObjectName("log", w.jobID, s.table.OID), "true")))
 	}
 	var derived []string
@@ -202,12 +221,13 @@ func (p *plan) buildLoads(s *script, w workspace) {
 			keys, strings.Join(queries, " UNION ALL "), maxLoggedKeys+1, inScope)
 	}
 	s.loadLoggedKeys = formatLoad(logged)
+	s.listLoggedKeys = fmt.Sprintf(`SELECT ROW(k.*)::text FROM unnest(ARRAY(SELECT DISTINCT origin COLLATE "C" FROM (%s) q (origin) LIMIT %d)::%s[]) k WHERE %s ORDER BY %s`,
+		strings.Join(logged, " UNION ALL "), maxLoggedKeys+1, keys, inScope, order)
 	if len(derived) > 0 {
 		s.loadDerivedKeys = formatLoad(derived)
 	}
 	s.loadKeys = fmt.Sprintf(`INSERT INTO %s SELECT * FROM unnest($1::text[]::%[1]s[])`, keys)
 	s.deferKeys = s.formatDeferral(w, `SELECT unnest($1::text[])`)
-	s.deferLoadedKeys = s.formatDeferral(w, `SELECT ROW(k.*)::text COLLATE "C" FROM `+keys+` k`)
 }
 
 // buildCounts makes the queries for the tally also record their results as the job's progress, and the keys to rewrite.
@@ -274,16 +294,16 @@ func (s *script) buildOwnStores(w workspace) {
 	// If a customer has taken the key of an added row, storing must fail.
 	s.removeOwn = []string{t.formatCopyDeletion(w, t.expand(`(SELECT * FROM {keys} t WHERE %s)`, t.formatIsOwnRow(w)))}
 	s.storeOwn = []string{t.formatStore(w, t.expand(`{work}`))}
-	// The mirror has usually stored the same row.
-	changed := w.expand(t, `(SELECT * FROM {work} t WHERE NOT EXISTS (SELECT FROM {copy} s WHERE {s=t} AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)) changed`,
-		t.formatCopiedColumns("s"), t.formatCopiedColumns("t"))
+	// The mirror has usually stored the same row. ON CONFLICT would search the index twice, and log a row lock.
+	merge := w.expand(t, `MERGE INTO {copy} s USING {work} t ON {s=t}
+		WHEN MATCHED AND NOT record_image_eq(ROW(%s), ROW(%s)) THEN UPDATE SET (%s) = ROW(%[2]s) WHEN NOT MATCHED THEN INSERT (%[3]s) VALUES (%[2]s)`,
+		t.formatCopiedColumns("s"), t.formatCopiedColumns("t"), t.formatCopiedColumns(""))
 	deletedKeys := t.expand(`(SELECT * FROM {keys} WHERE ((%s) IN (SELECT %[1]s FROM {work})) IS NOT TRUE)`, t.formatHashableKey())
-	s.overwriteOwn = []string{t.formatCopyDeletion(w, deletedKeys), t.formatStore(w, changed) + t.buildConflictClause()}
+	s.overwriteOwn = []string{t.formatCopyDeletion(w, deletedKeys), merge}
 	s.compare = s.buildMirrorComparison(w)
 }
 
-// listRepairStatements returns the statements that a repair in the landing's fence can execute. Checks are
-// left out, because their rows must arrive as text.
+// listRepairStatements returns the statements that a repair in the landing's fence can execute. It omits checks.
 func (s *script) listRepairStatements(hasMirror bool) []string {
 	statements := slices.Concat(s.removeOwn, s.removeAdded, s.storeOwn, s.overwriteOwn, s.storeAdded,
 		[]string{s.loadLoggedKeys, s.loadDerivedKeys, s.listKeys, s.fillKeys, s.listWrites, s.listUpdates, s.listRows})
@@ -303,7 +323,10 @@ func (s *script) listRepairStatements(hasMirror bool) []string {
 
 // listOtherStatements returns those that only the workers repeat.
 func (s *script) listOtherStatements() []string {
-	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys})
+	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys, s.listLoggedKeys, s.listRangeUpdates})
+	for _, step := range s.repairSteps {
+		statements = append(statements, step.deferSQL)
+	}
 	for _, step := range s.rangeSteps {
 		if step.kind != kindCheck && s.table != nil {
 			statements = append(statements, step.sql)

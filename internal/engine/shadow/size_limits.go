@@ -12,13 +12,18 @@ type sizeLimits struct {
 	rowsPerWorker int64
 	// maxRoundKeys is the number of keys that one transaction repairs.
 	maxRoundKeys int64
-	// maxChunkKeys is that number in a larger round, whose pages are mostly not cached.
+	// A divided round has at most maxDividedKeys. With n parts, each has at least n times partGrowthKeys.
+	maxDividedKeys int64
+	partGrowthKeys float64
+	// maxChunkKeys is the number of keys in each transaction of a larger round, whose pages are mostly not cached.
 	maxChunkKeys int
 	// A catch-up ends once a round finds fewer than fewKeys, or about as few as the shortest one. The
 	// fence gets the keys that were written during the last round.
 	fewKeys int64
 	// maxFencedInserts is the number of rows that can be inserted inside the fence.
 	maxFencedInserts int64
+	// forcesLockingRound gives every swap without a mirror such a round.
+	forcesLockingRound bool
 }
 
 // getSizeLimits returns small limits if a test has forced them, so that small tables are treated as large ones.
@@ -27,16 +32,21 @@ func getSizeLimits() sizeLimits {
 	if forced == nil || forced.BatchRowCount == 0 {
 		return sizeLimits{
 			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
-			maxRoundKeys: 2000, maxChunkKeys: 500, fewKeys: 10, maxFencedInserts: 500,
+			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500, fewKeys: 10, maxFencedInserts: 500,
 		}
 	}
 	rowCount := forced.BatchRowCount
 	limits := sizeLimits{
 		firstBatchRows: rowCount, minBatchRows: rowCount, maxBatchRows: rowCount, rowsPerWorker: 20_000,
-		maxRoundKeys: int64(rowCount), maxChunkKeys: rowCount, fewKeys: 2, maxFencedInserts: int64(rowCount),
+		maxRoundKeys: int64(rowCount), maxDividedKeys: int64(rowCount), partGrowthKeys: 0.5,
+		maxChunkKeys: rowCount, fewKeys: 2, maxFencedInserts: int64(rowCount),
 	}
 	if forced.DrawBoolean("several workers") {
 		limits.rowsPerWorker = 1
 	}
+	if forced.DrawBoolean("large divided rounds") {
+		limits.maxDividedKeys = maxLoggedKeys
+	}
+	limits.forcesLockingRound = forced.DrawBoolean("locking round")
 	return limits
 }

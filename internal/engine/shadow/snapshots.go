@@ -75,10 +75,10 @@ func describeOldSnapshot(ctx context.Context, control *pgx.Conn) (description st
 	return description, err
 }
 
-// findSwapBlocker repairs, and then describes what a fence would have to wait for:
+// findSwapBlocker calls repair, and then describes what a fence would have to wait for:
 // a snapshot that does not see the barrier's last row, or a lock holder.
-func (j *job) findSwapBlocker(ctx context.Context) (blocker string, err error) {
-	if err := j.catchUp(ctx); err != nil {
+func (j *job) findSwapBlocker(ctx context.Context, repair func(context.Context) error) (blocker string, err error) {
+	if err := repair(ctx); err != nil {
 		return "", err
 	}
 	if err := j.addMarkers(ctx); err != nil {
@@ -124,6 +124,6 @@ func (j *job) waitForSnapshots(ctx context.Context) error {
 		if err != nil || pause != "" {
 			return "", cmp.Or(err, errPaused)
 		}
-		return j.findSwapBlocker(ctx)
+		return j.findSwapBlocker(ctx, j.limitBacklog)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -41,6 +42,8 @@ type keyRange struct {
 type rangeCursor struct {
 	mutex  sync.Mutex
 	ranges []keyRange
+	// hasStagedRange is true once a worker has committed one of those parts.
+	hasStagedRange atomic.Bool
 }
 
 func (c *rangeCursor) takeRange(ctx context.Context, connection *pgx.Conn, s *script, rowCount int) (after, through *string, err error) {
@@ -167,6 +170,12 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 		failpoint.Inject("shadow_after_batch")
 		stagedCount = rowCount
 		elapsed = time.Since(startedAt)
+		if j.id != 0 && !cursor.hasStagedRange.Swap(true) {
+			err = j.markFirstRows(ctx, worker)
+			if err != nil {
+				return err
+			}
+		}
 		rowCount = min(max((rowCount+int(float64(rowCount)*float64(duration)/float64(elapsed)))/2, j.limits.minBatchRows), j.limits.maxBatchRows)
 	}
 }
@@ -175,6 +184,7 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 func (j *job) stageRange(ctx context.Context, worker *execution.Session, s *script, after, through *string) error {
 	return j.commitPart(ctx, worker, s, func(batch *stagingBatch) {
 		batch.isRange = true
+		batch.Queue(allowHashingSQL)
 		batch.queueFill(s, selectVariant(s.fillRange, after), after, through)
 		batch.queueSteps(s, s.rangeSteps)
 		batch.queueStores(s)
@@ -224,18 +234,44 @@ func isConflict(err error) bool {
 	return slices.Contains([]string{pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, sqlstate.GetCode(err))
 }
 
-func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
-	if !b.isRange {
-		b.Queue(`COMMIT`)
+// send rolls back the transaction if it fails. worker can have begun that transaction already.
+func (b *stagingBatch) send(ctx context.Context, worker *execution.Session) error {
+	if worker.GetConnection().PgConn().TxStatus() != 'I' && b.QueuedQueries[0].SQL == beginStagingSQL {
+		b.QueuedQueries = b.QueuedQueries[1:]
 	}
 	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
-	// A server that adopts the job repeats no committed range, so its checks and the overwrite rule must have passed.
-	if err == nil && b.isRange {
+	if err != nil {
+		worker.Rollback(ctx)
+	}
+	return err
+}
+
+func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
+	// A server that adopts the job repeats no committed range.
+	if b.isRange {
+		return b.commitAfterChecks(ctx, worker)
+	}
+	b.Queue(`COMMIT`)
+	err := b.send(ctx, worker)
+	if err != nil {
+		return err
+	}
+	return b.job.tally.record(b.results)
+}
+
+// commitAfterChecks takes another round trip, so that it commits only if the checks and the overwrite rule have passed.
+// It records the results first, because a COMMIT whose session is lost can have succeeded.
+func (b *stagingBatch) commitAfterChecks(ctx context.Context, worker *execution.Session) error {
+	err := b.send(ctx, worker)
+	if err != nil {
+		return err
+	}
+	err = b.job.tally.record(b.results)
+	if err == nil {
 		_, err = worker.GetConnection().Exec(ctx, `COMMIT`)
 	}
 	if err != nil {
 		worker.Rollback(ctx)
-		return err
 	}
-	return b.job.tally.record(b.results)
+	return err
 }

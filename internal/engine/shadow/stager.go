@@ -56,6 +56,8 @@ type Stager struct {
 	rewriteSlots *semaphore.Weighted
 	// runningRewrites has keys of the type rewrite.
 	runningRewrites sync.Map
+	// adjustLimits is nil except in tests.
+	adjustLimits func(*sizeLimits)
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.

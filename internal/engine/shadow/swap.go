@@ -26,6 +26,9 @@ const (
 	// An attempt waits for snapshots and lock holders for twice as long as the wait
 	// before it took, plus minAttemptWait. Overlapping proposals wait meanwhile.
 	minAttemptWait, maxAttemptWait = 2 * time.Second, mirrorLifetime / 3
+	// swap.writeEarly ends after a pass of at most maxEarlyWriteDuration, or after maxEarlyWritePasses.
+	maxEarlyWriteDuration = 30 * time.Millisecond
+	maxEarlyWritePasses   = 5
 )
 
 // swap is the landing.Staged of one job.
@@ -39,6 +42,8 @@ type swap struct {
 	rowDifferences map[uint32]int64
 	// clearSQL empties the temporary tables.
 	clearSQL string
+	// hasLockingRound is true if the current fence begins with one.
+	hasLockingRound bool
 }
 
 func (s *swap) ListFencedSteps() []execution.Step { return s.fenced }
@@ -89,7 +94,7 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		return err
 	}
 	batch := s.beginBatch()
-	batch.Queue(lockSQL, s.id, s.secret, warmingLockMode, nil)
+	batch.Queue(lockSQL, s.id, s.secret, warmingLockMode, nil, false)
 	if s.mirror.isNeeded {
 		batch.mode = modeFinal
 		batch.queueRepair()
@@ -129,12 +134,15 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 	if err := s.warmFence(ctx, session, false); err != nil {
 		return err
 	}
+	if err := s.measureEmptyRepair(ctx); err != nil {
+		return err
+	}
 	return s.waitWithinAttempt(ctx)
 }
 
 func (s *swap) waitWithinAttempt(ctx context.Context) error {
 	for deadline := time.Now().Add(min(2*s.snapshotWait+minAttemptWait, maxAttemptWait)); ; {
-		blocker, err := s.findSwapBlocker(ctx)
+		blocker, err := s.findSwapBlocker(ctx, s.catchUp)
 		if err != nil || blocker == "" {
 			return err
 		} else if time.Now().After(deadline) {
@@ -167,7 +175,7 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 			}
 			return s.catchUp(ctx)
 		},
-		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, mirrorLockMode) },
+		QueueLocks: func(batch *pgx.Batch) { s.queueTableLocks(batch, mirrorLockMode, false) },
 		QueueWork: func(batch *pgx.Batch) {
 			repair := &stagingBatch{Batch: batch, job: s.job, mode: modeStart}
 			repair.queueEntry()
@@ -203,27 +211,39 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	}
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
 	s.extendClock(ctx, batch)
-	s.queueEarlyInserts(batch)
-	for round := range 2 {
-		isLarge := int64(s.queueEffects(batch, transaction, round == 0)) > s.limits.maxRoundKeys
-		transaction.QueueOwnWrites(batch)
-		if err := transaction.Send(ctx, batch); err != nil {
-			return err
-		}
-		if err := s.catchUp(ctx); err != nil {
-			return err
-		}
-		if batch = (&pgx.Batch{}); !isLarge {
-			break
-		}
+	err = s.writeEarly(ctx, batch, transaction)
+	if err != nil {
+		return err
 	}
-	if s.mirror.isNeeded {
+	s.hasLockingRound = s.needsLockingRound()
+	if s.mirror.isNeeded || s.hasLockingRound {
 		return nil
 	}
 	// This locks the marked rows, so it follows the last round.
+	batch = &pgx.Batch{}
 	s.queueMarkerRemoval(batch, false)
-	transaction.QueueOwnWrites(batch)
 	return transaction.Send(ctx, batch)
+}
+
+// writeEarly sends batch with the effects and the inserts in place, and catches up. While that takes
+// long, it applies the changes that have accumulated meanwhile, which would otherwise be left to the fence.
+func (s *swap) writeEarly(ctx context.Context, batch *pgx.Batch, transaction *execution.Transaction) error {
+	for pass := 1; ; pass++ {
+		startedAt := time.Now()
+		s.queueEarlyInserts(batch, pass == 1)
+		hasWrites := s.queueEffects(batch, transaction, pass == 1) > 0 || s.writesInPlace
+		transaction.QueueOwnWrites(batch)
+		err := transaction.Send(ctx, batch)
+		if err != nil {
+			return err
+		}
+		isSlow := hasWrites && time.Since(startedAt) > maxEarlyWriteDuration
+		err = s.catchUp(ctx)
+		if err != nil || !isSlow || pass == maxEarlyWritePasses {
+			return err
+		}
+		batch = &pgx.Batch{}
+	}
 }
 
 // queueEffects makes the outbox and the stored rows match the tally, and returns how many of both it inserts.
@@ -247,14 +267,20 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 	return len(effects) + len(writes)
 }
 
-func (s *swap) QueueLocks(batch *pgx.Batch) {
-	s.queueTableLocks(batch, swapLockMode)
+func (s *swap) LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
+	if s.hasLockingRound {
+		err := s.lockDuringRound(ctx, batch, sendBatch)
+		s.queueMarkerRemoval(batch, false)
+		return err
+	}
+	s.queueTableLocks(batch, swapLockMode, false)
 	if s.mirror.isNeeded {
 		batch.Queue(`SELECT pgland_shadow.require_mirror($1)`, s.id)
 		s.queueMarkerRemoval(batch, false)
 	} else {
 		s.queueEmptyLeafCheck(batch)
 	}
+	return nil
 }
 
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.

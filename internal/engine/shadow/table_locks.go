@@ -15,7 +15,7 @@ const (
 	// warmingLockMode blocks nobody.
 	warmingLockMode = "ACCESS SHARE"
 
-	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3, $4)`
+	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3, $4, $5)`
 	requestLockSQL = `SELECT pgland_shadow.request_lock($1, $2::oid, $3)`
 	// cancelHoldersSQL waits for $3 seconds, in which the swap's lock request is queued. It then cancels
 	// the running statements of the roles $2 that hold one of the tables $1.
@@ -41,12 +41,30 @@ func (j *job) listLockedOIDs() []uint32 {
 	return oids
 }
 
+// lockOrder selects a way to lock several tables. The one that succeeds depends on the order in which customers lock them.
+type lockOrder struct {
+	number int
+	// toleratedFailureCount keeps one long transaction from ending the use of a way that has succeeded.
+	toleratedFailureCount int
+}
+
+func (o *lockOrder) recordOutcome(hasLocked bool) {
+	const maxToleratedFailures = 2
+	switch {
+	case hasLocked:
+		o.toleratedFailureCount = maxToleratedFailures
+	case o.toleratedFailureCount > 0:
+		o.toleratedFailureCount--
+	default:
+		o.number++
+	}
+}
+
 // getAwaitedRoot returns the table for which the next fence waits, while the lock queue drains the others. It is
-// nil if the fence waits for one table after another. Each failure moves on to the next of those ways,
-// because the one that succeeds depends on the order in which customers lock the tables.
+// nil if the fence waits for one table after another.
 func (j *job) getAwaitedRoot() *uint32 {
 	tables := j.listLockedTables()
-	index := j.lockFailureCount % (len(tables) + 1)
+	index := j.lockOrder.number % (len(tables) + 1)
 	if len(tables) == 1 || index == 0 {
 		return nil
 	}
@@ -63,6 +81,10 @@ func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode 
 			WarmingArguments: []any{nil, nil, 0},
 		})
 	}
+	// During a locking round, customers would lock the second table and then wait for the first.
+	if j.getAwaitedRoot() == nil && j.needsLockingRound() {
+		j.lockOrder = lockOrder{number: j.lockOrder.number + 1}
+	}
 	awaitedOID := j.getAwaitedRoot()
 	for _, t := range j.listLockedTables() {
 		if awaitedOID != nil && t.OID != *awaitedOID {
@@ -75,14 +97,12 @@ func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode 
 	return j.lockQueue.Prepare(ctx, j.stager.openControl, requests)
 }
 
-// queueTableLocks must be followed by sending batch at once.
-func (j *job) queueTableLocks(batch *pgx.Batch, lockMode string) {
+// queueTableLocks must be followed by sending batch at once. isRepairing is true during a locking round.
+func (j *job) queueTableLocks(batch *pgx.Batch, lockMode string, isRepairing bool) {
 	j.lockQueue.SendRequests()
-	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.getAwaitedRoot()).QueryRow(func(row pgx.Row) error {
+	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.getAwaitedRoot(), isRepairing).QueryRow(func(row pgx.Row) error {
 		err := row.Scan(nil)
-		if err != nil {
-			j.lockFailureCount++
-		}
+		j.lockOrder.recordOutcome(err == nil)
 		return err
 	})
 }

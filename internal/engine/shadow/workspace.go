@@ -11,7 +11,6 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -224,7 +223,7 @@ func (p *plan) listReplacedColumns(t *table) []string {
 func (p *plan) listCaptureDefinitions(w workspace, t *table) []string {
 	columns := p.listReplacedColumns(t)
 	firstVersions := `* FROM {replaced}`
-	if len(t.ownWrites) > 1 || p.statementIndexes[t.ownWrites[0].position-1] == footprint.InTrigger {
+	if p.mayWriteRowTwice(t) {
 		firstVersions = `DISTINCT ON ({key}) * FROM {replaced} ORDER BY {key}, pgland_statement, cmin::text::bigint`
 	}
 	definitions := []string{

@@ -87,7 +87,8 @@ BEGIN
     CREATE UNLOGGED TABLE pgland_shadow.counts_%1$s (pgland_transaction_id xid8, root_oid oid, difference integer) WITH (autovacuum_enabled = off);
     CREATE INDEX ON pgland_shadow.counts_%1$s (pgland_transaction_id);
     CREATE FUNCTION pgland_shadow.count_%1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$BEGIN
-      INSERT INTO pgland_shadow.counts_%1$s VALUES (pg_current_xact_id(), TG_ARGV[0]::oid, TG_ARGV[1]::integer);
+      INSERT INTO pgland_shadow.counts_%1$s SELECT pg_current_xact_id(), TG_ARGV[0]::oid, TG_ARGV[1]::integer * count(*)
+        FROM written_rows WHERE pgland_marker IS DISTINCT FROM 0 HAVING count(*) > 0;
       RETURN NULL;
     END$body$;
     REVOKE ALL ON FUNCTION pgland_shadow.count_%1$s FROM PUBLIC$sql$, job);
@@ -99,7 +100,8 @@ CREATE OR REPLACE FUNCTION pgland_shadow.format_live_count(job bigint, leaf oid,
 RETURN coalesce((SELECT format('INSERT INTO pgland_shadow.counts_%s VALUES (pg_catalog.pg_current_xact_id(), %L, %s);', job, root, difference)
                  FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND live_oid = leaf), '');
 
--- Makes the copies record their inserts and deletes, except those of placeholders.
+-- Makes the copies record their inserts and deletes, except those of placeholders. A statement fires only the
+-- triggers of the table that it names, so each level of a partitioned copy has them.
 CREATE OR REPLACE FUNCTION pgland_shadow.start_copy_counts(job bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -107,11 +109,12 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_service(), pgland_shadow.hold_job(job);
   FOR statement IN
-    SELECT format('CREATE OR REPLACE TRIGGER count_%1$s AFTER %1$s ON %2$s FOR EACH ROW WHEN (%3$s.pgland_marker IS DISTINCT FROM 0)
+    SELECT DISTINCT format('CREATE OR REPLACE TRIGGER count_%1$s AFTER %1$s ON %2$s REFERENCING %3$s TABLE AS written_rows
                      EXECUTE FUNCTION pgland_shadow.count_%4$s(%5$L, %6$L);
-                   ALTER TABLE %2$s ENABLE ALWAYS TRIGGER count_%1$s',
-                  operation, own_oid::regclass, version, job, coalesce(pg_partition_root(live_oid)::oid, live_oid), difference)
-    FROM pgland_shadow.relations, (VALUES ('insert', 'NEW', -1), ('delete', 'OLD', 1)) events (operation, version, difference)
+                   ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER count_%1$s',
+                  operation, coalesce(relid, own_oid::regclass), version, job, coalesce(pg_partition_root(live_oid)::oid, live_oid), difference)
+    FROM pgland_shadow.relations LEFT JOIN pg_partition_ancestors(own_oid) ON true,
+      (VALUES ('insert', 'NEW', -1), ('delete', 'OLD', 1)) events (operation, version, difference)
     WHERE job_id = job AND kind = 'table'
   LOOP
     EXECUTE statement;

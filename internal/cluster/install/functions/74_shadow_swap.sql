@@ -71,11 +71,12 @@ END $$;
 
 -- Locks the tables that will be swapped, their copies and the polled tables. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
--- leaves are free. The copies come first, before any customer waits, unless a mirror locks them last.
+-- leaves are free. The copies come first, before any customer waits, unless a mirror locks them last,
+-- or is_repairing says that the job's workers hold the roots and write the copies: see locking_round.go.
 --
 -- It never waits for a table that it holds, because a customer who then upgrades a lock on that table gets a
 -- deadlock error at once. So if reserve_tables had awaited_root, it waits only for that one.
-CREATE OR REPLACE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text, awaited_root oid) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.lock_tables(job bigint, secret text, lock_mode text, awaited_root oid, is_repairing boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1ms' AS $$
 DECLARE
   roots regclass[] := pgland_shadow.list_roots(job, lock_mode);
@@ -88,14 +89,19 @@ BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
   SELECT string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', ') INTO leaves, copies
     FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
-  IF (SELECT mirror_start_id FROM pgland_shadow.jobs WHERE id = job) IS NOT NULL THEN
+  IF is_repairing OR (SELECT mirror_start_id FROM pgland_shadow.jobs WHERE id = job) IS NOT NULL THEN
     leaves := leaves || ', ' || copies;
     copies := NULL;
   END IF;
   EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', 'pgland_shadow.gate_' || job, copies), lock_mode);
   IF awaited_root = ANY (roots) THEN
     roots := awaited_root::regclass || array_remove(roots, awaited_root::regclass);
-    PERFORM set_config('lock_timeout', '2ms', true);
+    IF is_repairing THEN
+      -- A repeated request would let customers pass, so those who hold another root get time to lock this one.
+      PERFORM pg_sleep(0.002);
+    ELSE
+      PERFORM set_config('lock_timeout', '2ms', true);
+    END IF;
   END IF;
   -- Each new request repeats the deadlock check, and a failure releases the other roots.
   LOOP

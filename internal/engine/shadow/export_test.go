@@ -1,0 +1,11 @@
+package shadow
+
+// DivideRounds gives each later job three workers, which divide every round of two or more keys, and a locking round.
+func (s *Stager) DivideRounds() {
+	s.Config.WorkerCount = 3
+	s.adjustLimits = func(limits *sizeLimits) {
+		limits.rowsPerWorker = 1
+		limits.partGrowthKeys = 0.5
+		limits.forcesLockingRound = true
+	}
+}

@@ -1,0 +1,140 @@
+package shadow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/engine/execution"
+)
+
+// The landing's session repairs alone what customers wrote during the last round. If that is too much, a
+// locking round precedes it. The workers lock the tables in ACCESS SHARE mode, so the swap's request for an
+// exclusive lock waits for them, and new transactions of customers wait behind that request. The workers
+// then run a divided round, and their commits grant the lock.
+//
+// It is an ordinary round, which is valid whether or not the fence commits. The fence's lock_timeout
+// bounds the customers' wait, however slow a worker is.
+
+const (
+	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
+	maxDrainWait      = 5 * time.Millisecond
+	drainPollInterval = 500 * time.Microsecond
+	hasWriterSQL      = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)`
+)
+
+// roundTimes predicts whether a locking round shortens the fence.
+type roundTimes struct {
+	// parts has the duration of each part of the last round. It is empty unless that was a divided one.
+	parts []time.Duration
+	// empty is the shortest measured repair of no key, or 0.
+	empty time.Duration
+}
+
+// favorsLockingRound is true if one session needs longer for the keys of all parts than the slowest part took.
+func (t roundTimes) favorsLockingRound() bool {
+	var keyTime time.Duration
+	var longest time.Duration
+	for _, duration := range t.parts {
+		keyTime += duration - t.empty
+		longest = max(longest, duration)
+	}
+	return keyTime > longest
+}
+
+// needsLockingRound follows catchUp. Under a mirror, customers' transactions lock the copies.
+func (j *job) needsLockingRound() bool {
+	return !j.mirror.isNeeded && (j.limits.forcesLockingRound || j.roundTimes.favorsLockingRound())
+}
+
+// measureEmptyRepair updates j.roundTimes.empty, if the last round was divided.
+func (j *job) measureEmptyRepair(ctx context.Context) error {
+	if len(j.roundTimes.parts) == 0 || j.mirror.isNeeded {
+		return nil
+	}
+	batch := j.beginBatch()
+	batch.queueKeepingMarks(batch.queueRepair)
+	startedAt := time.Now()
+	err := batch.commit(ctx, j.workers[0])
+	elapsed := time.Since(startedAt)
+	j.roundTimes.empty = min(cmp.Or(j.roundTimes.empty, elapsed), elapsed)
+	return err
+}
+
+// lockDuringRound returns once the fence has the tables' locks or has failed, and the round has ended.
+func (j *job) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
+	// The start of a fence can wait.
+	err := sendBatch()
+	if err != nil {
+		return err
+	}
+	workers := j.reserveWorkers(ctx)
+	j.queueTableLocks(batch, swapLockMode, len(workers) > 0)
+	var round panics.Group
+	if len(workers) > 0 {
+		round.Go(func() error { return j.runLockingRound(ctx, workers) })
+	}
+	return cmp.Or(sendBatch(), round.Wait())
+}
+
+// reserveWorkers returns the workers of a locking round, which hold the tables. It returns none if one could not lock them.
+func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
+	var names []string
+	for _, t := range j.listLockedTables() {
+		names = append(names, "ONLY "+t.QualifiedName)
+	}
+	sql := beginStagingSQL + `; LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
+	workers := j.workers[:max(len(j.roundTimes.parts), min(len(j.workers), 2))]
+	var group panics.Group
+	for _, worker := range workers {
+		group.Go(func() error {
+			_, err := worker.GetConnection().Exec(ctx, sql)
+			return err
+		})
+	}
+	if group.Wait() != nil {
+		rollBackAll(ctx, workers)
+		return nil
+	}
+	return workers
+}
+
+func rollBackAll(ctx context.Context, workers []*execution.Session) {
+	for _, worker := range workers {
+		worker.Rollback(ctx)
+	}
+}
+
+// runLockingRound ends the transactions of workers, a result of reserveWorkers. The fence repairs whatever it leaves.
+func (j *job) runLockingRound(ctx context.Context, workers []*execution.Session) error {
+	defer rollBackAll(ctx, workers)
+	err := j.waitForWriters(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := j.beginRound(ctx)
+	if err == nil && current.keyCount <= j.limits.maxDividedKeys {
+		err = j.repairInParts(ctx, current, workers)
+	}
+	if errors.Is(err, errPartFailed) {
+		return nil
+	}
+	return err
+}
+
+func (j *job) waitForWriters(ctx context.Context) (err error) {
+	deadline := time.Now().Add(maxDrainWait)
+	for hasWriter := true; hasWriter && err == nil && time.Now().Before(deadline); {
+		err = clock.Sleep(ctx, drainPollInterval)
+		if err == nil {
+			err = j.control.QueryRow(ctx, hasWriterSQL, j.listSwappedOIDs()).Scan(&hasWriter)
+		}
+	}
+	return err
+}
