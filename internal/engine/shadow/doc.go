@@ -6,7 +6,7 @@
 // units, each of which is a set of keys. Keys are staged in short transactions: their live
 // rows are copied into a session's temporary workspace, the unit's steps run there, and the
 // result goes into the shadow tables, and into derived tables that later units read.
-// Logged keys are repaired in the same way until few remain. Then package landing runs
+// Logged keys are repaired in the same way until few remain, in rounds that several sessions share. Then package landing runs
 // the landing's fence, which repairs the rest and exchanges the files of the live and
 // the shadow tables.
 //

@@ -9,3 +9,8 @@ func (s *Stager) DivideRounds() {
 		limits.forcesLockingRound = true
 	}
 }
+
+// SliceBacklogs makes each later job begin every catch-up with a slice of one transaction.
+func (s *Stager) SliceBacklogs() {
+	s.adjustLimits = func(limits *sizeLimits) { limits.sliceTransactions = 1 }
+}

@@ -118,7 +118,7 @@ func (j *job) runLockingRound(ctx context.Context, workers []*execution.Session)
 	if err != nil {
 		return err
 	}
-	current, err := j.beginRound(ctx)
+	current, err := j.beginRound(ctx, unlimitedEndID)
 	if err == nil && current.keyCount <= j.limits.maxDividedKeys {
 		err = j.repairInParts(ctx, current, workers)
 	}

@@ -39,7 +39,11 @@ func (j *job) repairBelow(ctx context.Context, targetKeyCount int64) error {
 	if err != nil {
 		return err
 	}
-	err = j.repeatRounds(ctx, targetKeyCount)
+	err = j.repairSlices(ctx)
+	// The rounds retry a conflict.
+	if err == nil || isConflict(err) {
+		err = j.repeatRounds(ctx, targetKeyCount)
+	}
 	_, isRefusal := errors.AsType[*model.Refusal](err)
 	if err == nil || isRefusal || !j.mirror.isRunning() {
 		return err
@@ -86,8 +90,8 @@ type round struct {
 	keyCount int64
 }
 
-// beginRound leaves the first worker's transaction open, unless it fails.
-func (j *job) beginRound(ctx context.Context) (*round, error) {
+// beginRound omits the own keys of transactions from endID on. It leaves the first worker's transaction open, unless it fails.
+func (j *job) beginRound(ctx context.Context, endID string) (*round, error) {
 	batch := j.beginBatch()
 	batch.snapshot = j.repairedSnapshot
 	current := &round{listing: batch, keys: map[*script][]string{}}
@@ -95,7 +99,7 @@ func (j *job) beginRound(ctx context.Context) (*round, error) {
 	var differences map[uint32]int64
 	batch.queueRowCounts(&differences)
 	for _, s := range j.listRepairedScripts() {
-		batch.Queue(s.listLoggedKeys, batch.snapshot, nil).Query(func(rows pgx.Rows) (err error) {
+		batch.Queue(s.listLoggedKeys, batch.snapshot, endID).Query(func(rows pgx.Rows) (err error) {
 			current.keys[s], err = pgx.CollectRows(rows, pgx.RowTo[string])
 			return cmp.Or(err, batch.countLoadedKeys(rows.CommandTag()))
 		})
@@ -119,7 +123,7 @@ func (j *job) repairRound(ctx context.Context, stalledCount int) (int64, error) 
 	// Keys that each round defers again are decided by one transaction, however many keys that has.
 	const maxDeferringRounds = 3
 	hasDeferredKeys := j.deferredKeyCount.Swap(0) > 0
-	current, err := j.beginRound(ctx)
+	current, err := j.beginRound(ctx, unlimitedEndID)
 	if err != nil {
 		return 0, err
 	}
@@ -155,18 +159,19 @@ func (j *job) repairUndivided(ctx context.Context, current *round) error {
 // repairInChunks repairs one unit after another, each in paced transactions of all workers.
 // Removing all keys first leaves no outdated row except those that changed after the round's snapshot.
 //
-// A lookup finds some keys by searching the staged rows, which this changes. So the listing logs those
+// A lookup finds some keys by searching the staged rows, which that removes. So the listing logs those
 // under its own transaction ID, and they stay pending until the whole round has succeeded.
 func (j *job) repairInChunks(ctx context.Context, current *round) error {
+	removesFirst := !j.mirror.isRunning() && slices.ContainsFunc(j.listSwappedTables(), (*table).canHaveStaleConflict)
 	for _, s := range j.scripts {
 		current.listing.queueTotalChanges(s)
-		if len(s.lookups) > 0 {
+		if removesFirst && len(s.lookups) > 0 {
 			current.listing.Queue(s.deferKeys, current.keys[s])
 		}
 	}
 	err := current.listing.commit(ctx, j.workers[0])
 	var passes []func(*stagingBatch, *script)
-	if !j.mirror.isRunning() && slices.ContainsFunc(j.listSwappedTables(), (*table).canHaveStaleConflict) {
+	if removesFirst {
 		passes = append(passes, func(batch *stagingBatch, s *script) { batch.queueRemoval(s) })
 	}
 	passes = append(passes, func(batch *stagingBatch, s *script) {

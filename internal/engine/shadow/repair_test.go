@@ -96,7 +96,11 @@ func TestUnchangedRowThatIsInsertedInPlaceKeepsItsIdentifier(t *testing.T) {
 func TestSnapshotFromAfterTheFirstRangeDoesNotDelayTheSwap(t *testing.T) {
 	f := newFixture(t, "")
 	reader := pgtest.Connect(t, f.AppURL)
-	beginSnapshot := sync.OnceFunc(func() { pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM customers`) })
+	beginSnapshot := sync.OnceFunc(func() {
+		// The transactions of other tests' databases also make a snapshot old.
+		f.waitUntil(`pg_snapshot_xmin(pg_current_snapshot()) > '` + f.queryText(`pg_current_xact_id()`) + `'`)
+		pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM customers`)
+	})
 	f.afterProgress = func(progress string) {
 		if progress == "building the indexes" {
 			beginSnapshot()
@@ -106,4 +110,20 @@ func TestSnapshotFromAfterTheFirstRangeDoesNotDelayTheSwap(t *testing.T) {
 
 	_, err := reader.PgConn().CopyTo(t.Context(), io.Discard, `COPY accounts TO STDOUT`)
 	assert.Equal(t, "XX000", sqlstate.GetCode(err))
+}
+
+func TestBacklogIsRepairedInSlices(t *testing.T) {
+	f := newFixture(t, "")
+	f.declareNoIncrementalReaders() // A rewrite would change xmin.
+	f.stager.SliceBacklogs()
+	current := f.stage(f.submit(addPoint))
+	for id := 1; id <= 20; id++ {
+		f.write(fmt.Sprintf(`UPDATE accounts SET balance = 7 WHERE id = %d`, id))
+	}
+	// This transaction has an ID in a slice, but commits after it.
+	f.commitDuringLockWait(`UPDATE accounts SET balance = 7 WHERE id = 21`)
+	f.requireLanded(current)
+
+	assert.Equal(t, "21", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 7 AND points = 1`))
+	assert.Equal(t, "true", f.queryText(`SELECT count(DISTINCT xmin::text) > 1 FROM accounts WHERE id <= 20`), "several rounds repaired the backlog")
 }

@@ -22,7 +22,8 @@ type script struct {
 	findNextKey [2]string
 	fillRange   [2]string
 	deferRange  [2]string
-	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys and listLoggedKeys both.
+	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys both.
+	// listLoggedKeys takes a snapshot and the endID of beginRound.
 	loadKeys         string
 	deferKeys        string
 	loadLoggedKeys   string
@@ -188,15 +189,22 @@ func (t *table) formatRepeatedWrites(lastColumn, condition string) string {
 		t.OID, joinColumns("s", t.ListColumnNames()), joinColumns("t", t.ListColumnNames()), lastColumn, condition)
 }
 
+// listOwnLogQueries returns a query for the keys of the unseen entries that meet condition in the log of u's table, if it has one.
+func (u *unit) listOwnLogQueries(w workspace, condition string) []string {
+	if u.table == nil {
+		return nil
+	}
+	return []string{u.table.expand(`SELECT {t.origin} FROM %s t`, selectUnseen(getObjectName("log", w.jobID, u.table.OID), condition))}
+}
+
 func (p *plan) buildLoads(s *script, w workspace) {
 	keys := s.getKeysName(w)
 	inScope := "true"
 	order := "1"
-	logged := []string{`SELECT unnest($2::text[])`, `SELECT origin FROM ` + selectUnseen(fmt.Sprintf("pgland_shadow.deferred_%d", w.jobID), fmt.Sprint("unit = ", s.number)) + ` d`}
+	logged := []string{`SELECT origin FROM ` + selectUnseen(fmt.Sprintf("pgland_shadow.deferred_%d", w.jobID), fmt.Sprint("unit = ", s.number)) + ` d`}
 	if s.table != nil {
 		inScope = s.table.getScopeCondition()
 		order = s.table.expand(`{k.key}`)
-		logged = append(logged, s.table.expand(`SELECT {t.origin} FROM %s t`, selectUnseen(getObjectName("log", w.jobID, s.table.OID), "true")))
 	}
 	var derived []string
 	logs := p.listLogs()
@@ -220,8 +228,10 @@ func (p *plan) buildLoads(s *script, w workspace) {
 			SELECT origin COLLATE "C" FROM (%s) q (origin) EXCEPT SELECT ROW(k.*)::text FROM %[1]s k LIMIT %[3]d)::%[1]s[]) WHERE %[4]s`,
 			keys, strings.Join(queries, " UNION ALL "), maxLoggedKeys+1, inScope)
 	}
-	s.loadLoggedKeys = formatLoad(logged)
-	s.listLoggedKeys = fmt.Sprintf(`SELECT ROW(k.*)::text FROM unnest(ARRAY(SELECT DISTINCT origin COLLATE "C" FROM (%s) q (origin) LIMIT %d)::%s[]) k WHERE %s ORDER BY %s`,
+	s.loadLoggedKeys = formatLoad(slices.Concat(logged, s.listOwnLogQueries(w, "true"), []string{`SELECT unnest($2::text[])`}))
+	logged = append(logged, s.listOwnLogQueries(w, `pgland_transaction_id < (SELECT $2::text::xid8)`)...)
+	s.listLoggedKeys = fmt.Sprintf(`SELECT ROW(k.*)::text FROM unnest(ARRAY(SELECT DISTINCT origin COLLATE "C" FROM (%s) q (origin) LIMIT %d)::%s[]) k
+		WHERE $2::text IS NOT NULL AND %s ORDER BY %s`,
 		strings.Join(logged, " UNION ALL "), maxLoggedKeys+1, keys, inScope, order)
 	if len(derived) > 0 {
 		s.loadDerivedKeys = formatLoad(derived)

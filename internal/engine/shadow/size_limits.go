@@ -17,6 +17,8 @@ type sizeLimits struct {
 	partGrowthKeys float64
 	// maxChunkKeys is the number of keys in each transaction of a larger round, whose pages are mostly not cached.
 	maxChunkKeys int
+	// sliceTransactions is the number of transaction IDs in the first slice of a backlog.
+	sliceTransactions int64
 	// A catch-up ends once a round finds fewer than fewKeys, or about as few as the shortest one. The
 	// fence gets the keys that were written during the last round.
 	fewKeys int64
@@ -32,14 +34,15 @@ func getSizeLimits() sizeLimits {
 	if forced == nil || forced.BatchRowCount == 0 {
 		return sizeLimits{
 			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
-			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500, fewKeys: 10, maxFencedInserts: 500,
+			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500,
+			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500,
 		}
 	}
 	rowCount := forced.BatchRowCount
 	limits := sizeLimits{
 		firstBatchRows: rowCount, minBatchRows: rowCount, maxBatchRows: rowCount, rowsPerWorker: 20_000,
 		maxRoundKeys: int64(rowCount), maxDividedKeys: int64(rowCount), partGrowthKeys: 0.5,
-		maxChunkKeys: rowCount, fewKeys: 2, maxFencedInserts: int64(rowCount),
+		maxChunkKeys: rowCount, sliceTransactions: 8, fewKeys: 2, maxFencedInserts: int64(rowCount),
 	}
 	if forced.DrawBoolean("several workers") {
 		limits.rowsPerWorker = 1

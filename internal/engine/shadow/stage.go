@@ -210,7 +210,8 @@ func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *scri
 		batch := j.beginBatch()
 		batch.isPartial = canDefer
 		queue(batch)
-		err = batch.commit(ctx, worker)
+		// A server that adopts the job repeats no committed range.
+		err = batch.commitAfterChecks(ctx, worker)
 		if j.mirror.isRunning() || !isConflict(err) {
 			break
 		}
@@ -247,10 +248,6 @@ func (b *stagingBatch) send(ctx context.Context, worker *execution.Session) erro
 }
 
 func (b *stagingBatch) commit(ctx context.Context, worker *execution.Session) error {
-	// A server that adopts the job repeats no committed range.
-	if b.isRange {
-		return b.commitAfterChecks(ctx, worker)
-	}
 	b.Queue(`COMMIT`)
 	err := b.send(ctx, worker)
 	if err != nil {
