@@ -68,7 +68,7 @@ type limiter struct {
 	// drainDeadline is when the backlog of the fences so far is expected to have drained. A later one has another cause.
 	drainDeadline time.Time
 	// drainFactor doubles whenever a backlog outlasts drainDeadline, until one drains.
-	drainFactor time.Duration
+	drainFactor int
 }
 
 // drainWaiter is [Load.WaitForDrain].
@@ -130,12 +130,11 @@ func (l *limiter) waitForCustomers(ctx context.Context) error {
 	return err
 }
 
-// addFailures changes the number of recent failures by count, and returns it.
-func (l *limiter) addFailures(count int) int {
+// addFailures changes the number of recent failures by count.
+func (l *limiter) addFailures(count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.failureCount = min(max(l.failureCount+count, 0), maxFailureCount)
-	return l.failureCount
 }
 
 // recordWait follows the end of a customer's wait. That customer's transaction can need another
@@ -196,5 +195,5 @@ func (l *limiter) charge(startedAt time.Time, duration time.Duration) {
 	defer l.mutex.Unlock()
 	l.average.charge(startedAt, duration)
 	l.peak.charge(startedAt, duration)
-	l.drainDeadline = time.Now().Add(min(max(time.Until(l.drainDeadline), 0)+l.drainFactor*duration, maxDrainTimeout))
+	l.drainDeadline = time.Now().Add(min(max(time.Until(l.drainDeadline), 0)+time.Duration(l.drainFactor)*duration, maxDrainTimeout))
 }
