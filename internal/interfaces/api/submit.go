@@ -53,6 +53,7 @@ func (a *API) addSubmitOperation() {
 		Description: "Returns once the proposal is stored on a majority of the database nodes. Its rehearsal follows.",
 		RequestBody: &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{
 			"application/sql": {Schema: &huma.Schema{Type: huma.TypeString, Description: "The proposal file."}},
+			"text/plain":      {Schema: &huma.Schema{Type: huma.TypeString, Description: "The same, for generated clients that encode other media types as JSON."}},
 		}},
 	}, a.submitProposal)
 }
