@@ -10,6 +10,8 @@ type Status struct {
 	// Leader is the name of the server that lands proposals. It is empty during
 	// an election.
 	Leader string `json:"leader"`
+	// Idle is true from idle_timeout after the last proposal until the next one can start. The change feed is then stopped.
+	Idle bool `json:"idle"`
 	// FeedStreaming is true while the leader's change feed has coverage.
 	FeedStreaming bool            `json:"feed_streaming"`
 	Servers       []ServerStatus  `json:"servers"`

@@ -25,7 +25,7 @@ groups:
           summary: No majority of database nodes is available, so no verdict is reported and no effect is sent.
 
       - alert: PglandFeedDown
-        expr: max(pgland_feed_streaming) == 0
+        expr: max(pgland_feed_streaming) == 0 unless max(pgland_idle) == 1
         for: 10m
         labels: {severity: warning}
         annotations:

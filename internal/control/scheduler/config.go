@@ -67,6 +67,10 @@ type Config struct {
 	// link lowers the capacity. Set 40 per millisecond of round trip to the primary, and
 	// at least 16, if the feed lags (journal/change-feed.md).
 	FeedBufferKilobytes int `toml:"feed_buffer_kb"`
+	// IdleTimeout, unless it is 0, is the time without an open proposal after which the gate is disarmed and the change
+	// feed stops. That saves most of pgland's cost to customers' writes. It is off because the next proposal then waits for
+	// every open write transaction. Set it if proposals are rare and those transactions are short (journal/idle-cost.md).
+	IdleTimeout duration.Duration `toml:"idle_timeout"`
 	// Shadow limits the shadow strategy.
 	Shadow shadow.Config `toml:"shadow"`
 }
@@ -99,6 +103,7 @@ func (c Config) Validate() error {
 	}
 	require(c.MaxRehearsals > 0, "max_rehearsals", c.MaxRehearsals, "positive")
 	require(c.FeedBufferKilobytes >= 0 && c.FeedBufferKilobytes <= 1<<16, "feed_buffer_kb", c.FeedBufferKilobytes, "between 0 and 65536")
+	require(c.IdleTimeout >= 0, "idle_timeout", c.IdleTimeout, "0 or positive")
 	require(c.MaxLandings > 0, "max_landings", c.MaxLandings, "positive")
 	require(c.RehearsalTimeout > 0, "rehearsal_timeout", c.RehearsalTimeout, "positive")
 	require(c.RehearsedTimeout > 0, "rehearsed_timeout", c.RehearsedTimeout, "positive")

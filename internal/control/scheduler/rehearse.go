@@ -44,6 +44,9 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	if err := s.recordInterruption(ctx, job); err != nil {
 		return err
 	}
+	if err := s.waitForGate(ctx, job.Lease); err != nil {
+		return err
+	}
 	for failureCount := 1; ; failureCount++ {
 		startedAt := time.Now()
 		update, err := s.rehearseOnEarliestBranch(ctx, job)

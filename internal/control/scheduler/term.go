@@ -64,7 +64,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
 	s.isLeader.Store(true)
-	t.tasks.Go(func() { _ = s.feed.Run(ctx) })          // It returns nil.
+	t.tasks.Go(func() { t.runGateAndFeed(ctx) })
 	t.tasks.Go(func() { _ = t.lander.Preconnect(ctx) }) // A landing repeats what failed, and reports the error.
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)

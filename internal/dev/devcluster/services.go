@@ -153,7 +153,7 @@ func (c *Cluster) WaitForLeader(ctx context.Context) (*Process, error) {
 		if err != nil {
 			return false, err
 		}
-		if leader = c.GetProcess(status.Leader); leader == nil || !leader.IsRunning() || !status.FeedStreaming {
+		if leader = c.GetProcess(status.Leader); leader == nil || !leader.IsRunning() || !status.FeedStreaming && !status.Idle {
 			return false, fmt.Errorf("the status has the leader %q and the problems %q", status.Leader, status.Problems)
 		}
 		return true, nil

@@ -34,6 +34,7 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 		return nil, err
 	}
 	status.OpenProposals = stored.OpenCounts
+	status.Idle = stored.IsIdle
 	for _, server := range stored.Servers {
 		status.Servers = append(status.Servers, model.ServerStatus{Name: server.Name, Alive: server.IsAlive, HeartbeatAt: server.HeartbeatAt})
 		if server.IsLeader {
@@ -90,7 +91,7 @@ func readNodeAgent(ctx context.Context, pool *primary.Pool) (model.NodeAgentStat
 func listProblems(status *model.Status) (problems []string) {
 	if status.Leader == "" {
 		problems = append(problems, "no server is the leader, so landings wait")
-	} else if !status.FeedStreaming {
+	} else if !status.FeedStreaming && !status.Idle {
 		problems = append(problems, "the change feed is not streaming: see the log of server "+status.Leader)
 	}
 	if !slices.ContainsFunc(status.BranchHosts, func(host model.BranchHost) bool { return host.State == model.BranchHostReady }) {

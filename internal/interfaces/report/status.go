@@ -27,7 +27,7 @@ func WriteStatus(output io.Writer, status *model.Status) {
 			chooseText(quorum.Available, "available", "UNAVAILABLE"), 1+len(quorum.Standbys), formatQuantity(int64(quorum.ClusterSize), "node"))},
 		{"Node agent", describeNodeAgent(status.NodeAgent)},
 		{"Leader", cmp.Or(status.Leader, "NONE")},
-		{"Change feed", chooseText(status.FeedStreaming, "streaming", "NOT STREAMING")},
+		{"Change feed", chooseText(status.FeedStreaming, "streaming", chooseText(status.Idle, "stopped while idle", "NOT STREAMING"))},
 		{"Proposals", strings.Join(openCounts, ", ")},
 		{"Effects", fmt.Sprintf("%s pending, %s in_doubt, %s failed", humanize.Comma(effects.Pending), humanize.Comma(effects.InDoubt), humanize.Comma(effects.Failed))},
 	})

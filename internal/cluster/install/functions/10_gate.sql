@@ -33,6 +33,9 @@ RETURN pgland.is_runner();
 CREATE OR REPLACE FUNCTION pgland.is_apply_worker_when_planned() RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN pg_catalog.current_setting('session_replication_role') = 'replica' AND pg_catalog.current_query() IS NULL;
 
+-- 11_arming.sql replaces this function. Its result too is a constant in the plan of register_write.
+CREATE OR REPLACE FUNCTION pgland.is_gate_armed() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN true;
+
 -- No function of PostgreSQL tells this, but CLOSE does. The block writes nothing, so it takes no entry in the subtransaction cache.
 CREATE OR REPLACE FUNCTION pgland.is_security_restricted() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -129,7 +132,7 @@ END $$;
 -- runner sessions, so a customer's statement never queues an event per row.
 CREATE OR REPLACE FUNCTION pgland.register_write() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  IF pgland.is_runner_when_planned() OR (
+  IF pgland.is_runner_when_planned() OR pgland.is_gate_armed() AND (
     CASE WHEN pg_catalog.current_setting('pgland.has_ticket', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' THEN false
          ELSE pg_catalog.set_config('pgland.has_ticket', 'on', true) IS NOT NULL END)
   THEN

@@ -185,7 +185,13 @@ BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
     IF TG_TAG = 'ALTER TABLE' AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_runner() THEN
       -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
-      PERFORM pgland.register_write() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;
+      -- Arming does not wait for its locks, so it also takes a ticket while the gate is disarmed.
+      IF strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0 THEN
+        PERFORM pgland.register_write();
+        IF current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_security_restricted() THEN
+          DELETE FROM ONLY pgland.gate_tickets WHERE false;
+        END IF;
+      END IF;
     END IF;
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW', 'CREATE INDEX', 'REINDEX') THEN
       -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
