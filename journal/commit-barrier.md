@@ -26,6 +26,8 @@ median and the maximum time from submission to verdict, in **one run** of 20 s.
 | With a check of a range of a busy table | No verdict in 40 s | 0.80 and 1.30 s |
 | With a search of 300,000 rows | 19 s, in its 21st attempt | 1.88 and 2.37 s |
 
+A second run, on a later commit, had maxima of 1.17, 1.20 and 2.89 s. **The search misses the target of 2 s,** although its first attempt commits.
+
 Every customer transaction pays 4,900 instructions for passing the barrier, also while no landing uses it. A shorter test in `pass_gate` saved 2,500 of them.
 
 ## Decisions
@@ -47,3 +49,4 @@ a timeout and commits, all during one fence. No test covers that.
 The fence looked a key up in a `LATERAL` subquery, so PostgreSQL planned and locked every partition. The lookup now repeats the keys as constants. With 4,400
 partitions, an update of a busy row had no verdict after 40 s. Its first attempt now commits, in 60 to 180 ms. Loading the catalog also scanned `pg_inherits` once for
 each table, which took 1.2 of its 1.8 s.
+From submission to verdict, the first proposal after the partitions' creation took 3.6 s, and the next 1.4 s. The first loads the catalog on a branch and on the primary.
