@@ -13,9 +13,5 @@ func (s *Scheduler) newForecast(rehearsed *rehearsal.Rehearsal) landing.Forecast
 
 // describeShadow returns nil unless shadow tables fit the rehearsed proposal.
 func (s *Scheduler) describeShadow(evidence *rehearsal.Evidence) *plan.Shadow {
-	duration, fits := shadow.EstimateDuration(evidence, s.Config.Shadow)
-	if !fits {
-		return nil
-	}
-	return &plan.Shadow{Duration: duration, SetupDuration: shadow.SetupDuration, MinDuration: s.Config.Shadow.MinDuration.Duration(), WrittenRowCount: evidence.Shadow.WrittenRowCount}
+	return shadow.EstimateLanding(evidence.Shadow, s.Config.Shadow)
 }

@@ -66,6 +66,15 @@ func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32
 		writes[write.Table.RootOID] = written
 		return err
 	}
+	if t.keepsWrites() {
+		for _, write := range t.capture.keptWrites {
+			err := addWrite(capturedWrite{RowWrite: write})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	batch := &pgx.Batch{}
 	t.queueWriteList(batch, writeFilter{rowLimit: maxFootprintRows}).
 		Query(func(rows pgx.Rows) error { return t.readCapturedWrites(rows, addWrite) })

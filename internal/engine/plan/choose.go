@@ -79,10 +79,14 @@ func prefersShadow(evidence *Shadow, load *Load, shadow, inPlace *Plan) bool {
 	case inPlace.Chance < 0.5:
 		return shadow.ExpectedDuration < inPlace.ExpectedDuration
 	}
-	// An open transaction slows frequently written rows, so its time beyond MinDuration
-	// counts twice. A scan does not count, because staging repeats it.
-	return evidence.WrittenRowCount >= minShadowRowCount && inPlace.TransactionDuration >= evidence.MinDuration &&
-		shadow.ExpectedDuration < 2*(evidence.SetupDuration+inPlace.TransactionDuration-evidence.MinDuration)
+	// A scan does not count, because staging repeats it.
+	return evidence.WrittenRowCount >= minShadowRowCount && evidence.IsCheaper(shadow.ExpectedDuration, inPlace.TransactionDuration)
+}
+
+// IsCheaper compares shadow tables that take shadowDuration with one transaction in place.
+// That slows frequently written rows, so its time beyond s.MinDuration counts twice.
+func (s *Shadow) IsCheaper(shadowDuration, transactionDuration time.Duration) bool {
+	return transactionDuration >= s.MinDuration && shadowDuration < 2*(s.SetupDuration+transactionDuration-s.MinDuration)
 }
 
 // NeedsHeat is false if the plan is direct, whatever load.Steps has.

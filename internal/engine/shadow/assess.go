@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
+	landingplan "github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	// SetupDuration and the times for each row estimate a shadow landing. journal/rehearsal-cost.md has the measurements.
-	SetupDuration         = 1500 * time.Millisecond
+	// setupDuration and the times for each row estimate a shadow landing. journal/rehearsal-cost.md has the measurements.
+	setupDuration         = 1500 * time.Millisecond
 	copyRowDuration       = 4 * time.Microsecond
 	stageWriteDuration    = 4 * time.Microsecond
 	inPlaceInsertDuration = 30 * time.Microsecond
@@ -34,14 +35,14 @@ const (
 	selectNowSQL = `SELECT pg_catalog.to_json(pg_catalog.now())`
 )
 
-// EstimateDuration returns the time that a shadow landing of a rehearsed proposal
-// should take, and false if the strategy does not fit.
-func EstimateDuration(evidence *rehearsal.Evidence, config Config) (time.Duration, bool) {
-	if evidence.Shadow == nil || evidence.Shadow.Obstacle != nil || !config.IsEnabled {
-		return 0, false
+// EstimateLanding describes a shadow landing for the planner. It returns nil if assessment is nil, or if the strategy does not fit.
+func EstimateLanding(assessment *rehearsal.ShadowAssessment, config Config) *landingplan.Shadow {
+	if assessment == nil || assessment.Obstacle != nil || !config.IsEnabled {
+		return nil
 	}
-	return SetupDuration + time.Duration(evidence.Shadow.CopiedRowCount)*copyRowDuration +
-		time.Duration(evidence.Shadow.WrittenRowCount)*stageWriteDuration + time.Duration(evidence.Shadow.InPlaceRowCount)*inPlaceInsertDuration, true
+	duration := setupDuration + time.Duration(assessment.CopiedRowCount)*copyRowDuration +
+		time.Duration(assessment.WrittenRowCount)*stageWriteDuration + time.Duration(assessment.InPlaceRowCount)*inPlaceInsertDuration
+	return &landingplan.Shadow{Duration: duration, SetupDuration: setupDuration, MinDuration: config.MinDuration.Duration(), WrittenRowCount: assessment.WrittenRowCount}
 }
 
 // IsSmallChange reports whether rehearsed has fast statements that write few rows each. The last repair of a shadow
@@ -150,7 +151,8 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	}
 	// A slow search for few rows lands in place.
 	writeDuration := min(rehearsedDuration, time.Duration(assessment.WrittenRowCount)*maxRowWriteDuration)
-	isLikelyPlan := writeDuration >= max(a.Config.MinDuration.Duration(), time.Duration(assessment.CopiedRowCount)*copyRowDuration/2)
+	estimate := EstimateLanding(assessment, a.Config)
+	isLikelyPlan := estimate != nil && estimate.IsCheaper(estimate.Duration, writeDuration)
 	assessment.IsCompared = a.MustCompare || isLikelyPlan
 	if !assessment.IsCompared {
 		return nil
