@@ -8,6 +8,21 @@ needs 8 to 9 s. That is the roofline, because one backend runs the file as writt
 The figures are from four cores of a busy 32-core machine, with one node, PostgreSQL 18.6 and all files on tmpfs. A tracer in the server timed
 each query. They are single runs unless stated, and two equal runs differed by up to 30%.
 
+## Result
+
+Seconds from the submission to the report, with the two versions run alternately and no customers.
+
+| Proposal | Before | After | Plain statement on the primary | On a recorded branch, which also logs its writes |
+| --- | --- | --- | --- | --- |
+| Update of 1 million accounts, with a check | 21.2, 23.8, 23.1 | 12.4, 11.8, 13.0 | 10.1 | 18.7, 12.7, 17.8 |
+| Credit of them, with ledger rows, a check and an effect | 71.0 | 31.0 | 16.5 | 31.3 |
+| Delete of 150,000 orders that cascades to 450,000 lines | 24.7 | 8.4 | 2.3 | 4.3 |
+| 150 single-row updates in savepoints (separate runs) | 10.8 | 0.5 | | |
+
+Only the update meets the target against the primary's time. The credit's comparison follows its file. The delete's takes 4 s, mostly in one session,
+because only one worker has the deleted keys. An update that assigns a constant also spends about 7 µs a row on the overwrite rule's baseline.
+Below 100,000 rows, about 2 s of fixed costs dominate: the branch, the plan for `shadow`, and the analysis of the steps.
+
 ## Each change by itself
 
 | Phase | Proposal | Before, s | After, s | Change |
@@ -41,6 +56,9 @@ evidence adds the cost of the landing's capture to each step's time.
 A partition tree needs a statement trigger on its root, and transition tables do not say in which partition a row is. The partition constraints
 give that, and are evaluated only for the rows that are printed. A table for each partition would need one scan for each.
 
+**Failed.** At first every `INSERT ... SELECT` into partitions used typed capture. A session's first capture table costs 50 ms, which a one-row proposal paid too.
+`EXPLAIN` now decides, with a threshold of 200 rows.
+
 The row trigger, at about 12 µs a row, remains for writes by triggers and functions, tables that several statements write, rows that can move
 between partitions, partition keys with a user's function, and cascades that reach a table twice.
 
@@ -55,3 +73,24 @@ row was sent. A recursive query over tuple ID ranges sends chunks while the serv
 The plan for `shadow` takes counts and times from the rehearsal. The early plan assumes that all are large, and its digests count only if the final plan
 has the same SQL. It starts once the file has run for `min_duration` and still writes WAL. It is not used if the plan calls `nextval`, because a check
 for consecutive identifiers would see the gaps. A credit therefore still compares afterwards: 11 s after 33 s.
+
+## The choice of `shadow`
+
+Its estimate was 0.5 s plus 2 µs for each copied row, a third or less of the real time, so a cold credit of 50,000 rows copied 1 million accounts.
+It is now 1.5 s, plus 4 µs for each copied and each written row, plus 30 µs for each insert in place. The constants are fitted by hand to narrow rows.
+
+| Proposal, in 1 million accounts | Customers' writes/s | Estimate, s | `land` to verdict, s |
+| --- | --- | --- | --- |
+| Update of all, on 32 cores | 42,000 | 9.5 (from the formula) | 12.0, 6.0, 6.4 with the set-based repair. Without it, over 25. |
+| Cold credit of 50,000 by `shadow`, as before | 3,000 | 2.6 | 8.4 |
+| The same, now in place | 3,000 | 2.5 | 3.8, 3.3 |
+| Live credit of 10,000 | 3,000 | 6.0 | 6.4, 12.3, over 40 |
+| Live credit of 25,000 | 3,000 | 6.7 | 11.6, 21.2 |
+| Live credit of 100,000 | 3,000 | 9.6 | Over 40 |
+
+The live credits ran without the set-based repair, on saturated cores. Those that missed a factor of two had failed fences, which the estimate omits.
+
+## A small proposal
+
+Its SQL takes about 80 ms, nearly all to load a new backend's catalog caches and compile functions: the same steps take 5 ms the second time. Opening
+its branch takes 200 ms. Fifty rehearsals at once took 3.4 and 3.8 s on the four cores. Keeping a session on a shared branch server would remove most of the 80 ms, and is not built.

@@ -138,10 +138,14 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 		return err
 	}
 	trial.bindScripts()
+	// The sizes of the branch's tables include the row versions that the rehearsal has added.
 	assessment.CopiedRowCount = trial.countCopiedRows()
 	for _, t := range trial.tables {
+		writes := expected.getWrites(t.Table)
 		if t.isInPlace {
-			assessment.InPlaceRowCount += expected.getWrites(t.Table).Inserted
+			assessment.InPlaceRowCount += writes.Inserted
+		} else if t.unit != nil {
+			assessment.CopiedRowCount -= min(writes.Inserted+writes.Updated, t.countRows()/2)
 		}
 	}
 	for _, read := range trial.listLiveLookups() {
