@@ -79,7 +79,7 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 		err = a.Rewind(ctx)
 	}
 	if err == nil {
-		err = f.measureLoad(ctx, a.Session.GetConnection(), p)
+		err = f.measureLoad(ctx, a.Session.GetConnection(), p, rehearsed)
 	}
 	measured := slices.Clone(a.load.Steps)
 	for index, current := range a.steps {
@@ -98,7 +98,6 @@ func (f Forecast) Assess(ctx context.Context, rehearsed *rehearsal.Rehearsal, re
 	if err != nil {
 		return err
 	}
-	rehearsed.Load = f.copyLoad(p)
 	return f.assessQueue(ctx, a, rehearsed)
 }
 

@@ -25,12 +25,7 @@ const minReportedHazard = 0.5
 func (f Forecast) PredictPlan(ctx context.Context, branch *pgx.Conn, rehearsed *rehearsal.Rehearsal) (*model.Plan, *model.Refusal, error) {
 	p := newPlanner(rehearsed.Program.File, &rehearsed.Evidence, f.Shadow, f.Limits)
 	p.setProgram(rehearsed.Program)
-	var err error
-	if rehearsed.Load == nil {
-		err = f.measureLoad(ctx, branch, p)
-	} else {
-		p.load = *rehearsed.Load
-	}
+	err := f.measureLoad(ctx, branch, p, rehearsed)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -55,14 +50,19 @@ func (f Forecast) PredictPlan(ctx context.Context, branch *pgx.Conn, rehearsed *
 	return report, nil, nil
 }
 
-// measureLoad gives p the traffic that the rows on branch show.
-func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner) error {
+// measureLoad gives p the traffic that the rows on branch show. It reads them once for each rehearsal.
+func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner, rehearsed *rehearsal.Rehearsal) error {
 	if !plan.NeedsHeat(p.getPlanEvidence(), p.load) {
 		return nil
 	}
-	p.heat = newHeatMap(p.steps, p.program.Catalog, p.evidence.UpdatedKeys, nil)
+	heat, isMeasured := rehearsed.MeasuredHeat.(*heatMap)
+	if !isMeasured {
+		heat = newHeatMap(p.steps, p.program.Catalog, p.evidence.UpdatedKeys, nil)
+	}
+	p.heat = heat
+	rehearsed.MeasuredHeat = heat
 	samples, err := f.Clock.listSamples(ctx, f.Primary)
-	if err == nil {
+	if err == nil && !isMeasured {
 		err = p.heat.measureLevels(ctx, branch, samples)
 	}
 	p.heat.fillLoads(p.steps, p.load.Steps)
@@ -71,17 +71,6 @@ func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner)
 	p.load.IsUncontended = p.evidence.Footprint.IsKeyed &&
 		!slices.ContainsFunc(p.load.Steps, func(load plan.StepLoad) bool { return load.Anchor.RowCounts[0]+load.Other.RowCounts[0] > 0 })
 	return err
-}
-
-// copyLoad returns what measureLoad has found for measured, for the steps that its evidence has now.
-func (f Forecast) copyLoad(measured *planner) *plan.Load {
-	p := newPlanner(measured.program.File, measured.evidence, f.Shadow, f.Limits)
-	p.setProgram(measured.program)
-	measured.heat.fillLoads(p.steps, p.load.Steps)
-	p.addInsertConflicts(&f.Clock.tables)
-	p.load.CommitRate = measured.load.CommitRate
-	p.load.IsUncontended = measured.load.IsUncontended
-	return &p.load
 }
 
 func (p *planner) describeStep(index int) (description string, line int) {
