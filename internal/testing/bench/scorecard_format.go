@@ -66,7 +66,7 @@ func (r *ScorecardReport) writeSummary(out io.Writer) {
 	if err := r.getResultError(); err != nil {
 		fmt.Fprintf(out, "FAILED: %.120q\n", err.Error())
 	} else if len(r.Groups) > 0 {
-		fmt.Fprintf(out, "Verified: verdicts, rows, effects and %d commits of customers.\n", r.VerifiedCommitCount)
+		fmt.Fprintf(out, "Verified: verdicts, rows, the hot row, effects and %d commits of customers.\n", r.VerifiedCommitCount)
 	}
 }
 

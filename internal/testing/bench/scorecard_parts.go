@@ -22,7 +22,7 @@ const (
 // generateBatches returns the proposals of the part called name.
 func (r *scorecardRunner) generateBatches(name string) (batches [][]workload.Proposal, err error) {
 	scorecard := r.report.Scorecard
-	options := workload.GeneratorOptions{Seed: scorecard.Seed + uint64(slices.Index(allParts, name)), RunID: name, Markers: true}
+	options := workload.GeneratorOptions{Seed: scorecard.Seed + uint64(slices.Index(allParts, name)), RunID: name, Markers: true, RecordsHotRowChanges: true}
 	batchCount := 1
 	switch name {
 	case partLarge:

@@ -26,6 +26,7 @@ type scorecardRunner struct {
 	stopBackground func() error
 	customerDelay  customerDelay
 	commits        commitRecord
+	hotRow         hotRowRecord
 	outcomes       []outcome
 }
 
@@ -62,9 +63,14 @@ func (r *scorecardRunner) runParts(ctx context.Context) (err error) {
 	if err := waitForFirstBranch(ctx, r.api, datasetWarmUpSQL, firstBranchTimeout); err != nil {
 		return err
 	}
+	r.hotRow.initialBalance, err = r.readHotRowWithoutProposals(ctx)
+	if err != nil {
+		return err
+	}
 	stopTraffic, err := r.startTraffic(ctx, func(transaction workload.Transaction) {
 		r.customerDelay.recordTransaction(transaction)
 		r.commits.recordTransaction(transaction)
+		r.hotRow.recordTransaction(transaction)
 	})
 	if err != nil {
 		return err
@@ -158,6 +164,15 @@ func (r *scorecardRunner) checksCustomerWaits(partName string) bool {
 // measurePart measures customers from the first submission until the cleanup has ended.
 func (r *scorecardRunner) measurePart(ctx context.Context, part *ScorecardPart) (err error) {
 	r.Logger.InfoContext(ctx, "running a part", "name", part.Name)
+	if part.Name == partFailover {
+		resume := r.meter.load.PauseHotRow()
+		err = r.verifyHotRow(ctx)
+		resume()
+		if err != nil {
+			return err
+		}
+		r.hotRow.mayLoseCommits = true
+	}
 	if r.checksCustomerWaits(part.Name) {
 		finishWatching, err := checker.WatchWaits(ctx, r.target.AdminURL)
 		if err != nil {

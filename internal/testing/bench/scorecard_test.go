@@ -64,6 +64,7 @@ func TestScorecardFindsWrongResults(t *testing.T) {
 		INSERT INTO proposal_markers SELECT name, position FROM unnest('{complete,leaked,open_applied}'::text[]) name, unnest('{first,last}'::text[]) position;
 		SELECT credit_account(id, 5, 'partial-live_credit') FROM generate_series(10, 11) id;
 		INSERT INTO ledger (account_id, amount, kind, tag) VALUES (20, 0, 'payment', 1);
+		UPDATE accounts SET balance = 5 WHERE id = 1;
 		UPDATE accounts SET balance = 7, points = 1 WHERE id = 30`)
 	require.NoError(t, err)
 	effectsPath := filepath.Join(t.TempDir(), "effects")
@@ -94,6 +95,7 @@ func TestScorecardFindsWrongResults(t *testing.T) {
 		"2 rows have the name of the proposal leaked, but its verdict allows only the counts [0]",
 		"2 rows have the name of the proposal partial-live_credit, but its verdict allows only the counts [3]",
 		"the ledger lacks 1 of 2 acknowledged commits of customers",
+		"the hot row's balance has 5 from customers, expected 0 to 0",
 		"the effect leaked-1 of a refused proposal was delivered",
 		"the accounts gained 0 to 1 points, expected the same one of [0 1] in all",
 	}, r.report.Failures[1:])

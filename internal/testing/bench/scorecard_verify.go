@@ -59,7 +59,7 @@ func (r *scorecardRunner) verifyResults(ctx context.Context) error {
 	defer conn.Close(ctx)
 	failures, err := listBrokenInvariants(ctx, r.target.AppURL, "SET work_mem = '256MB'")
 	r.report.Failures = append(r.report.Failures, failures...)
-	return errors.Join(err, r.verifyProposalRows(ctx, conn), r.verifyCustomerCommits(ctx, conn), r.verifyEffects(ctx))
+	return errors.Join(err, r.verifyProposalRows(ctx, conn), r.verifyCustomerCommits(ctx, conn), r.verifyHotRow(ctx), r.verifyEffects(ctx))
 }
 
 // verifyProposalRows requires the rows of each landed proposal exactly once, and none of a refused one.

@@ -49,6 +49,8 @@ type GeneratorOptions struct {
 	SkippedKinds []string
 	// Markers makes each change write proposal_markers first and last.
 	Markers bool
+	// RecordsHotRowChanges makes a change that replaces the hot row's balance first write the difference to audit_log.
+	RecordsHotRowChanges bool
 	// MaxMediumRowCount limits the accounts or entries that one statement of a
 	// medium proposal writes. Sizes are log-uniform from 100 to this value.
 	MaxMediumRowCount int64

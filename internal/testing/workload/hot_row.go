@@ -12,6 +12,13 @@ const (
 	maxHotRowBatchSize = 8
 )
 
+// PauseHotRow waits until the hot row's transactions in flight have been recorded, and
+// sends no more until resume is called.
+func (l *Load) PauseHotRow() (resume func()) {
+	l.hotRowPause.Lock()
+	return l.hotRowPause.Unlock
+}
+
 // runHotRowBatch sends the transaction that is due at scheduledAt, and any others
 // that are overdue, without waiting for each one's result. With one round trip for
 // each, the row's lock changes hands at every commit, and a busy machine then
@@ -30,6 +37,11 @@ func (s *session) runHotRowBatch(scheduledAt time.Time) {
 			transactions = append(transactions, s.newTransaction(hotRowKindName, scheduledAt))
 		}
 	}
+	for index := range transactions {
+		transactions[index].HotRowAmount = 1 + s.random.Int64N(9)
+	}
+	s.load.hotRowPause.RLock()
+	defer s.load.hotRowPause.RUnlock()
 	endedCount, err := s.sendHotRowBatch(transactions)
 	for index := endedCount; index < len(transactions); index++ {
 		s.endTransaction(&transactions[index], err)
@@ -50,8 +62,8 @@ func (s *session) sendHotRowBatch(transactions []Transaction) (endedCount int, e
 		return 0, err
 	}
 	pipeline := s.conn.StartPipeline(context.Background())
-	for range transactions {
-		values := [][]byte{[]byte(strconv.Itoa(HotAccountID)), []byte(strconv.Itoa(1 + s.random.IntN(9)))}
+	for _, transaction := range transactions {
+		values := [][]byte{[]byte(strconv.Itoa(HotAccountID)), []byte(strconv.FormatInt(transaction.HotRowAmount, 10))}
 		pipeline.SendQueryStatement(s.prepared[addToBalanceSQL], values, nil, nil)
 		pipeline.SendPipelineSync()
 	}

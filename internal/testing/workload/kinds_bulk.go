@@ -53,7 +53,7 @@ FROM pgland_new.ledger WHERE account_id %% 20 = 0`, b.name)
 
 func buildBulkWithHotBalance(b *builder) {
 	firstID, lastID := addBulkCredit(b, b.drawMediumRowCount(), -1)
-	b.addStatementf("UPDATE accounts SET balance = balance + %d WHERE id = %d", lastID-firstID+1, HotAccountID)
+	b.addToHotRow(lastID - firstID + 1)
 }
 
 func buildBulkLedgerUpdate(b *builder) {

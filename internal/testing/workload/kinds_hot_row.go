@@ -1,5 +1,10 @@
 package workload
 
+import (
+	"fmt"
+	"strconv"
+)
+
 func newHotRowKind(name string, weight int, build func(*builder)) Kind {
 	kind := newSmallKind(name, weight, build)
 	kind.UsesHotRow = true
@@ -15,21 +20,39 @@ var hotRowKinds = []Kind{
 	newHotRowKind("hot_overwrite_allowed", 5, buildHotAllowedOverwrite),
 }
 
+func (b *builder) setHotRowChangef(format string, arguments ...any) {
+	b.proposals[len(b.proposals)-1].HotRowChangeSQL = fmt.Sprintf(format, arguments...)
+}
+
+func (b *builder) addToHotRow(amount int64) {
+	b.addStatementf("UPDATE accounts SET balance = balance + %d WHERE id = %d", amount, HotAccountID)
+	b.setHotRowChangef("%d", amount)
+}
+
+func (b *builder) replaceHotRowBalance(balanceSQL string) {
+	if b.options.RecordsHotRowChanges {
+		b.addStatementf("INSERT INTO audit_log (account_id, status, credit_limit) SELECT id, '%s', %s - balance FROM accounts WHERE id = %d", b.name, balanceSQL, HotAccountID)
+		b.setHotRowChangef("(SELECT credit_limit FROM audit_log WHERE status = '%s')", b.name)
+	}
+	b.addStatementf("UPDATE accounts SET balance = %s WHERE id = %d", balanceSQL, HotAccountID)
+}
+
 // buildHotRelativeUpdate commutes with the customers' updates.
 func buildHotRelativeUpdate(b *builder) {
-	b.addStatementf("UPDATE accounts SET balance = balance + %d WHERE id = %d", b.drawAmount(), HotAccountID)
+	b.addToHotRow(b.drawAmount())
 }
 
 func buildHotGuardedPayout(b *builder) {
 	amount := b.drawAmount()
 	b.addStatementf("UPDATE accounts SET balance = balance - %[1]d WHERE id = %[2]d AND balance >= %[1]d", amount, HotAccountID)
+	b.setHotRowChangef("%d", -amount)
 	b.addCredit(b.drawLiveIDs(1), amount)
 	b.addBalanceCheck()
 	b.addLedgerWebhooks()
 }
 
 func buildHotRounding(b *builder) {
-	b.addStatementf("UPDATE accounts SET balance = (balance / %[1]d + 1) * %[1]d WHERE id = %d", b.drawAmount(), HotAccountID)
+	b.replaceHotRowBalance(fmt.Sprintf("(balance / %[1]d + 1) * %[1]d", b.drawAmount()))
 }
 
 // buildHotRead computes from the hot row without writing it.
@@ -43,6 +66,7 @@ func buildHotRead(b *builder) {
 // COMMITTED transaction.
 func buildHotReadThenWrite(b *builder) {
 	b.addDirective("overwrite accounts.balance")
+	accountID := b.drawColdID()
 	b.addStatementf(`DO $$
 DECLARE
     current_balance bigint;
@@ -50,7 +74,8 @@ BEGIN
     SELECT balance INTO current_balance FROM accounts WHERE id = %[1]d;
     PERFORM credit_account(%[2]d, current_balance %% 100, '%[3]s');
     UPDATE accounts SET balance = current_balance - current_balance %% 100 WHERE id = %[1]d;
-END $$`, HotAccountID, b.drawColdID(), b.name)
+END $$`, HotAccountID, accountID, b.name)
+	b.setHotRowChangef("(SELECT -amount FROM ledger WHERE account_id = %d AND reference = '%s')", accountID, b.name)
 	b.addBalanceCheck()
 }
 
@@ -60,5 +85,5 @@ func buildHotAllowedOverwrite(b *builder) {
 }
 
 func addHotOverwrite(b *builder) {
-	b.addStatementf("UPDATE accounts SET balance = %d WHERE id = %d", b.drawInteger(1e9, 9e9), HotAccountID)
+	b.replaceHotRowBalance(strconv.FormatInt(b.drawInteger(1e9, 9e9), 10))
 }

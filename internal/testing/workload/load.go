@@ -83,6 +83,8 @@ type Load struct {
 	lastTag    atomic.Int64
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+	// hotRowPause is held in shared mode during each batch of the hot row.
+	hotRowPause sync.RWMutex
 
 	mutex         sync.Mutex
 	result        LoadResult

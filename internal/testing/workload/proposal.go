@@ -58,6 +58,9 @@ type Proposal struct {
 	NeedsHotRowWrites bool `json:"needs_hot_row_writes,omitempty"`
 	// Group is shared by the proposals that exclude each other.
 	Group string `json:"group,omitempty"`
+	// HotRowChangeSQL is an expression for the amount that the landed proposal added to the
+	// hot row's balance, or empty. It requires GeneratorOptions.RecordsHotRowChanges.
+	HotRowChangeSQL string `json:"-"`
 
 	// Directives holds lines such as "drift 25%", without the prefix.
 	Directives []string `json:"directives,omitempty"`

@@ -44,6 +44,8 @@ type Transaction struct {
 	// ErrorCode is the SQLSTATE of the error or warning, or ErrorCodeConnection.
 	ErrorCode     string `json:"error_code,omitempty"`
 	RowWriteCount int64  `json:"row_write_count"`
+	// HotRowAmount is what the transaction adds to the hot row's balance.
+	HotRowAmount int64 `json:"hot_row_amount,omitempty"`
 
 	ScheduledAt time.Time `json:"scheduled_at"`
 	StartedAt   time.Time `json:"started_at"`
