@@ -12,7 +12,7 @@ one of them ran the reports and the DDL of the reference load.
 | --- | --- | --- |
 | Clusters | Three: without pgland, with 200,000 accounts, and with 2 million. The first starts in 11 to 20 s. | One for all parts, not built. A large change that does not land leaves a backlog and a lagging branch host, and a failover leaves two nodes, so both would have to be last. |
 | Capacity | A cluster from which pgland is uninstalled | A second database beside pgland, as in `idle-overhead`. The feed and the branch host would still read its WAL. |
-| Verification | Markers, customers' tags, invariants and the receivers' log. It took 2.5 s at 3,000 writes/s. | The checker, which copies the database and replays every commit. Only it verifies the hot row's value. |
+| Verification | Markers, customers' tags, invariants and the receivers' log. It took 2.5 s at 3,000 writes/s. | The checker, which copies the database and replays every commit. |
 | A part that does not end | Cancel it at a deadline, and accept either outcome for a proposal that has no verdict 5 s later | Waiting: 154f3cf had no verdict after 208 s. |
 | Periods without proposals | Those of one cluster are summed. One that would follow a remaining backlog is omitted. | Measuring it anyway, which would hide the rise. |
 
@@ -43,9 +43,45 @@ a report's login timed out. Both are assertions about time, so it now accepts th
 ## The first comparison
 
 [The benchmarks](../docs/benchmarks.md#figures) have the table. Only the medians from `land` to verdict differ by more than the runs' range: 135 to 1,068 ms became 69 to 88 with one
-submitter, and 62 to 84 became 41 to 48 on the hot row. Two questions remain open.
+submitter, and 62 to 84 became 41 to 48 on the hot row. Two questions remained open.
 
 - The hot row's p99.9 was 261 to 710 ms in `single`, the first and lightest part, and at most 48 ms in `burst`. At 36,000 writes/s with `hot-row` first, it stalled for 0.7 to 1.1 s about 15 to 19 s
   after the load's start, in six runs of six. One run on four shared cores, with pgland installed and no proposal, stalled for 508 ms at that same time. So the start of the load may cause it. A control without pgland
   was overloaded throughout, and showed nothing. Run `--quiet 30s` on an idle machine before changing the warm-up.
 - We chose 80 s for `large` from a rehearsal of 33 s, which `large-change` makes before the load starts. Under load it took 44 to 59 s, so no landing had more than 36 s. The comparison thus says nothing about the swap or its cleanup.
+
+## The hot row's peak follows autovacuum
+
+We suspected the change feed, its slot and the load's start. We merged the customers' greatest latency of each second with `log_autovacuum_min_duration = 0`, on the idle 32-core machine.
+The peak came within two seconds of the vacuum of `accounts`, and lasted 2 to 7 s. No proposal was open.
+
+| Cluster | Writes/s (hot row) | Hot row's greatest latency in ms, in the 3 s before the vacuum | After it |
+| --- | --- | --- | --- |
+| pgland not installed | 57,300 (2,300) | 8, 8, 32 | 206, 204, 225 |
+| pgland installed | 28,000 (2,333) | Not logged, 6, 8 | 487, 474, 262 |
+
+Autovacuum first visits the database at a fixed time after the cluster's start, which explains the constant 15 to 19 s. So the cause is PostgreSQL's, and pgland about doubles the peak.
+
+A lookup of the row reads every version that the reports' snapshots retain. On a single node without pgland, it read 82 to 160 buffers between vacuums, and up to 185, 198 and 215 after three of them.
+The row's `ctid` showed why: the vacuum adds partly filled pages to the free space map, and the row passes through those. We did not establish that this explains the whole peak.
+That node, on three cores with its files in memory, stalled for at most 62 ms.
+
+## Two rates
+
+Lowering the whole load to 28,000 for the sake of one row halved the other writes, which PostgreSQL does sustain: at 55,000 a second, their p99.9 was 10 to 22 ms.
+And it left the hot row at its limit, because the 3,350 writes/s had been measured between vacuums. At 2,300, a vacuum delays that row by 204 to 225 ms, and a rate counts as
+sustained up to 250 ms. We did not search for the limit more closely. 70% of 2,300 is **1,600**, and the default is **56,600** in all.
+
+We rejected turning autovacuum off, and omitting the seconds after it. The reference load includes it, and a landing's own writes can start it.
+
+With the hot row at 1,600 and 40,000 writes/s in all, P5 held in all 24 parts of six runs, with the unchanged check. Half of those runs used the engine that had failed P5 in every
+run at 2,333. **That improvement is the load's and not the engine's.** `--hot-row-rate 2300` still measures a row without headroom.
+
+The other writes have little headroom at 55,000, since PostgreSQL alone saturates at 53,000 to 61,000 of them. With pgland installed and no proposal, a2aead2e fell to 47,000 writes/s
+with a p99.9 of 1.9 and 2.6 s in two runs of six, and did not recover. In both, the virtual machine waited over 20 s for its host's CPUs, but plain PostgreSQL had kept up just before.
+We have not separated the shares of the triggers, the feed and the branch host, which runs on the same machine.
+
+## Verifying the hot row
+
+Customers only add to its balance, and the load records each amount. Most proposals add a constant, or write the amount to the ledger. The two kinds that replace the balance now first insert the difference
+into `audit_log`, so a customer's write between their two statements breaks the sum. Bounds without that statement would not find one lost write, and an overwrite would erase all earlier evidence.
