@@ -42,7 +42,37 @@ a report's login timed out. Both are assertions about time, so it now accepts th
 
 ## The first comparison
 
-[The benchmarks](../docs/benchmarks.md#figures) have the table. Only the medians from `land` to verdict differ by more than the runs' range: 135 to 1,068 ms became 69 to 88 with one
+The flags were `--rate 28000 --quiet 3s --deadline 12s --large-deadline 80s`, with 2,333 writes/s on the hot row.
+The previous release, 154f3cf, and 255a047 ran alternately with the same benchmark code, for 214 to 238 s each. Commas separate the three runs. Times are in ms unless stated, and a bold latency
+failed P5. During the first pair of runs, the virtual machine often waited for its host's CPUs.
+
+| Part | Figure | 154f3cf | 255a047 |
+| --- | --- | --- | --- |
+| Without proposals | Customers' p99.9 (hot row) | 18 (7), 11 (16), 7 (4) | 9 (5), 7 (4), 11 (4) |
+| `single` | Landed within 12 s | 5, 8, 12 | 12, 13, 11 |
+| | `land` to verdict, p50 | 1068, 139, 135 | 69, 88, 76 |
+| | p99 | 3131, 1079, 1217 | 1058, 1052, 1080 |
+| | Time to a branch, p50 | 837, 706, 504 | 584, 585, 664 |
+| | Customers' p99.9 (hot row) | 14 (**710**), 21 (**630**), 12 (**261**) | 15 (**502**), 14 (**425**), 12 (**365**) |
+| `hot-row` | Landed within 12 s | 79, 75, 90 | 87, 78, 98 |
+| | `land` to verdict, p50 | 69, 84, 62 | 47, 48, 41 |
+| | p99 | 351, 834, 504 | 633, 2114, 354 |
+| | Customers' p99.9 (hot row) | 12 (16), 13 (**100**), 10 (**100**) | 12 (**99**), 10 (**291**), 10 (**65**) |
+| `burst` | All 44 landed after, in s | 7.8, 9.5, 4.2 | 9.6, 3.7, 4.7 |
+| | Customers' p99.9 (hot row) | 26 (40), 35 (40), 14 (23) | 42 (48), 15 (22), 21 (24) |
+| `credit` | Outcome of all three | **Refused** for `contention` after 10 to 11 s | **No verdict** within 12 s |
+| | Customers' p99.9 (hot row) | 36 (38), 12 (8), 23 (24) | 40 (**65**), 12 (12), 20 (42) |
+| `failover` | All 44 landed after, in s | 8.4, over 12 (1 landed), 9.9 | Over 12 (37 landed), 6.1, 7.9 |
+| | Customers' p99.9 | 1273, 1684, 2107 | 1305, 1175, 1649 |
+| `large` | Outcome of all three | **No verdict** within 80 s | **No verdict** within 80 s |
+| | Rehearsal, in s | 59, 44, 46 | 58, 45, 50 |
+| | Customers' p99.9 (hot row) until then | 34 (15), 32 (32), 30 (30) | 23 (10), 31 (31), 22 (28) |
+| `backfill` | Duration, in s | 11.7, 7.6, 7.1 | 8.8, 6.9, 7.1 |
+| | Customers' p99.9 (hot row) | 337 (196), 271 (174), 35 (315) | 211 (937), 54 (286), 61 (298) |
+
+Every result was right, no lock wait was shown to exceed 30 ms, and customers kept over 99% of their throughput beside proposals. **Every run failed P5 for the hot row**, and every target but that of `failover` was missed.
+
+Only the medians from `land` to verdict differ by more than the runs' range: 135 to 1,068 ms became 69 to 88 with one
 submitter, and 62 to 84 became 41 to 48 on the hot row. Two questions remained open.
 
 - The hot row's p99.9 was 261 to 710 ms in `single`, the first and lightest part, and at most 48 ms in `burst`. At 36,000 writes/s with `hot-row` first, it stalled for 0.7 to 1.1 s about 15 to 19 s
