@@ -143,6 +143,8 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		}
 		if f.setNeededLSN(options.origin.CompleteLSN); options.origin.CompleteLSN >= f.source.flushLSN {
 			onCurrent()
+		} else {
+			maxInterval = 0 // The host is not ready before the next snapshot.
 		}
 		f.options.OnSupply()
 	}
