@@ -62,6 +62,7 @@ Each file records one design decision: the problem, every option with its measur
 - [seal](seal.md): Precise footprints without old values
 - [series](series.md): Series
 - [shadow-operators](shadow-operators.md): Staging on the operator tree
+- [shadow-rounds](shadow-rounds.md): Repair rounds that converge under load
 - [shadow-soundness](shadow-soundness.md): Making staging equal plain SQL
 - [shadow-staging](shadow-staging.md): Staging and repair
 - [shadow-swap](shadow-swap.md): The swap, and snapshots that are older than it

@@ -26,7 +26,11 @@ const (
 	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
 	maxDrainWait      = 5 * time.Millisecond
 	drainPollInterval = 500 * time.Microsecond
-	hasWriterSQL      = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)`
+	// A fence has a fair chance without a locking round if its keys take at most maxFencedKeyTime.
+	maxFencedKeyTime = 12 * time.Millisecond
+	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
+	maxPartDuration = 18 * time.Millisecond
+	hasWriterSQL    = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)`
 )
 
 // roundTimes predicts whether a locking round shortens the fence.
@@ -37,7 +41,7 @@ type roundTimes struct {
 	empty time.Duration
 }
 
-// favorsLockingRound is true if one session needs longer for the keys of all parts than the slowest part took.
+// favorsLockingRound is true if one session would need too long for the keys of all parts, and the slowest part did not.
 func (t roundTimes) favorsLockingRound() bool {
 	var keyTime time.Duration
 	var longest time.Duration
@@ -45,7 +49,7 @@ func (t roundTimes) favorsLockingRound() bool {
 		keyTime += duration - t.empty
 		longest = max(longest, duration)
 	}
-	return keyTime > longest
+	return keyTime > max(longest, maxFencedKeyTime) && longest < maxPartDuration
 }
 
 // needsLockingRound follows catchUp. Under a mirror, customers' transactions lock the copies.
