@@ -36,7 +36,7 @@ That is the worst case, because nothing else holds the row.
 | pgland's own sessions, µs a write | 55 (52 to 61) | 46 (36 to 49) |
 | The benchmark's figure: backends and sessions, for each run | 31, 44, 41% | 23, 20, 21% |
 
-The first line is noisy. By the instructions, a third of the triggers' cost remains. **The benchmark's target is missed at this rate,** because pgland's sessions poll, and take about 0.2 cores.
+The first line is noisy. By the instructions, a third of the triggers' cost remains. **The benchmark's target is missed at this rate,** because pgland's sessions poll, and take about 0.2 cores. On an idle cluster the session watchdog took 8% of a core, and the node agent 3%.
 
 ## Decisions
 
