@@ -26,6 +26,7 @@ Each file records one design decision: the problem, every option with its measur
 - [fault-runs](fault-runs.md): The first fault runs: method, results and findings
 - [fresh-branches](fresh-branches.md): Fresh physical branches on stock PostgreSQL
 - [history-queries](history-queries.md): Queries beside a long history
+- [idle-cost](idle-cost.md): What pgland costs while no proposal is open
 - [hot-row-capacity](hot-row-capacity.md): A hot row that falls seconds behind
 - [irreversible-calls](irreversible-calls.md): Calls that no rollback undoes
 - [kept-scans](kept-scans.md): Kept scans
