@@ -9,4 +9,6 @@ Two revisions of one credit were both approved, and both landed. Nothing connect
 | What serializes submissions? | A row for each change | An advisory lock, whose keys the application can take too. |
 | A series with a landed part | Counts as landed | Allowing a revision, which would apply the first key ranges twice. |
 | Users' text in Markdown | The terminal's report as an indented code block | Tables with escaped cells. They need a second renderer, and hosts add syntax of their own, such as mentions. |
-| Which proposal does a merge land? | The one with the idempotency key of the last push | The newest revision, whose file can differ from the merged one. |
+
+The example pipeline first selected the reviewed revision by an idempotency key with the head commit. That failed twice. A merge whose push job never ran submitted and landed
+another file, and a force push to an earlier commit got its superseded proposal. The pipeline now compares the file with the open revision, and a merge never submits.

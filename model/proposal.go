@@ -87,6 +87,8 @@ type Proposal struct {
 	// ValuesRemoved is true once rows, payloads and error details have expired or
 	// were forgotten. Source is then empty if it was forgotten or generated from rows.
 	ValuesRemoved bool `json:"values_removed,omitempty"`
+	// ValuesOmitted is true in a client's copy from which it has removed rows, payloads and error details.
+	ValuesOmitted bool `json:"-"`
 	// SuccessorIDs has the open proposals whose AfterID is this one.
 	SuccessorIDs []string `json:"successor_ids,omitempty"`
 	// Duplicates, in an open proposal, has the newest others with the same file that are open or have landed.

@@ -98,9 +98,9 @@ func TestPipelineExampleLandsTheLastPushOnce(t *testing.T) {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink(h.GetOptions().Executable, filepath.Join(directory, "pgland")))
-	runJob := func(event, commit, source string, expectedExitCode int) string {
+	runJob := func(event, source string, expectedExitCode int) string {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "credit.sql"), []byte("-- pgland:title "+title+"\n"+source), 0o600))
-		command := h.newCommand(script, event, "credit.sql", commit, "https://git.example.com/pull/7")
+		command := h.newCommand(script, event, "credit.sql", "https://git.example.com/pull/7")
 		command.Dir = directory
 		command.Env = append(command.Env, "PATH="+directory+":"+os.Getenv("PATH"))
 		var stderr bytes.Buffer
@@ -110,25 +110,27 @@ func TestPipelineExampleLandsTheLastPushOnce(t *testing.T) {
 		return string(comment)
 	}
 
-	require.Empty(t, runJob("push", "a", "UPDAT accounts", 2))
-	comment := runJob("push", "b", "UPDATE accounts SET balance = ('secret' || id)::int", 3)
+	require.Empty(t, runJob("push", "UPDAT accounts", 2))
+	comment := runJob("push", "UPDATE accounts SET balance = ('secret' || id)::int", 3)
 	require.Contains(t, comment, "refused (`sql_error`)")
 	require.NotContains(t, comment, "secret")
-	runJob("push", "c", newRevision("", 5).Source, 0)
+	runJob("push", newRevision("", 5).Source, 0)
 	reviewedSource := newRevision("", 987654221).Source
 	const newBalance = "987654321"
-	comment = runJob("push", "d", reviewedSource, 0)
+	comment = runJob("push", reviewedSource, 0)
 	require.Contains(t, comment, "credit.sql, revision 3")
 	require.Contains(t, comment, "https://git.example.com/pull/7")
 	require.Contains(t, comment, title)
 	require.Regexp(t, "^### pgland proposal `\\w+`: rehearsed\n\n(    .*\n)+$", comment)
 	require.NotContains(t, comment, newBalance)
+	require.NotContains(t, comment, "WARNING")
+	require.Contains(t, runJob("push", reviewedSource, 0), "revision 3")
 
-	runJob("merge", "d", newRevision("", 6).Source, 1)
+	runJob("merge", newRevision("", 6).Source, 1)
 	for range 2 {
-		require.Contains(t, runJob("merge", "d", reviewedSource, 0), "LANDED")
+		require.Contains(t, runJob("merge", reviewedSource, 0), "LANDED")
 	}
-	runJob("merge", "e", reviewedSource, 1)
+	runJob("push", newRevision("", 7).Source, 1)
 	require.Equal(t, newBalance, fmt.Sprint(h.queryInteger("SELECT balance FROM accounts WHERE id = 1")))
 	revisions := h.listRevisions("credit.sql")
 	require.Len(t, revisions, 3)

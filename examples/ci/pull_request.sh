@@ -1,26 +1,35 @@
 #!/bin/sh
 # Rehearses a proposal file on each push to a pull request, and lands it on the merge.
 #
-#   pull_request.sh push|merge FILE HEAD_COMMIT PULL_REQUEST_URL > comment.md
+#   pull_request.sh push|merge FILE PULL_REQUEST_URL > comment.md
 #
-# HEAD_COMMIT is the last commit of the pull request, also on the merge. The exit code is pgland's.
+# The path of FILE is the change key, so one file lands at most once. The exit code is pgland's.
 set -eu
 event=$1
 file=$2
-head_commit=$3
-ticket_url=$4
+ticket_url=$3
 
-case $event in
-  push) command=submit ;;
-  merge) command=run ;;
+read_first_id() { grep -o '"id":"[a-z0-9]*"' | head -n 1 | cut -d '"' -f 4; }
+
+pgland lint "$file" >&2
+# proposal_id is the revision that is not refused, if it has exactly this file.
+revisions=$(pgland list --json --change "$file" --state queued,rehearsing,rehearsed,sealing,landing,landed)
+proposal_id=$(printf %s "$revisions" | read_first_id)
+if [ -n "$proposal_id" ]; then
+  difference=$(pgland diff "$proposal_id" "$file")
+  [ -z "$difference" ] || proposal_id=
+fi
+
+exit_code=0
+case $event:$proposal_id in
+  push:)
+    result=$(pgland submit "$file" --json --change "$file" --ticket "$ticket_url") || exit_code=$?
+    proposal_id=$(printf %s "$result" | read_first_id) ;;
+  push:*) ;;
+  merge:) echo "no open revision has the content of $file: run the push job on it first" >&2; exit 1 ;;
+  merge:*) pgland land "$proposal_id" > /dev/null || exit_code=$? ;;
   *) echo "the event is $event, expected push or merge" >&2; exit 2 ;;
 esac
-pgland lint "$file" >&2
-
-# The path is the change key, so one file lands at most once. The idempotency key selects the reviewed revision on the merge.
-exit_code=0
-result=$(pgland "$command" "$file" --json --change "$file" --ticket "$ticket_url" --idempotency-key "$head_commit:$file") || exit_code=$?
-proposal_id=$(printf '%s\n' "$result" | sed -n 's/^{"id":"\([a-z0-9]*\)".*/\1/p')
 if [ -n "$proposal_id" ]; then
   pgland show "$proposal_id" --format markdown
 fi

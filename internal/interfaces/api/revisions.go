@@ -3,11 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/rogpeppe/go-internal/diff"
 
+	"github.com/pgland/pgland/internal/interfaces/report"
 	"github.com/pgland/pgland/model"
 )
 
@@ -29,10 +28,7 @@ func getRevisionDiff(ctx context.Context, current *call, input *proposalInput) (
 	if err != nil {
 		return nil, err
 	}
-	// A CR alone also ends a line comment, so the text after it must not appear inside one.
-	lineEndings := strings.NewReplacer("\r\n", "\r\n", "\r", "\r\n")
-	text := diff.Diff(older.ID, []byte(lineEndings.Replace(older.Source)), newer.ID, []byte(lineEndings.Replace(newer.Source)))
-	return &model.RevisionDiff{PreviousID: older.ID, Text: string(text)}, nil
+	return &model.RevisionDiff{PreviousID: older.ID, Text: report.FormatDiff(older.ID, older.Source, newer.ID, newer.Source)}, nil
 }
 
 // getProposalWithSource returns an error unless the principal may read the file of the proposal with id.

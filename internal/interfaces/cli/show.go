@@ -56,6 +56,7 @@ func removeValues(proposal *model.Proposal) *model.Proposal {
 	}
 	public := auth.RedactProposal(proposal)
 	public.Redacted = false
+	public.ValuesOmitted = true
 	public.Paused = proposal.Paused
 	public.DriftPercent = proposal.DriftPercent
 	public.DriftMaxCount = proposal.DriftMaxCount
@@ -68,11 +69,10 @@ func removeValues(proposal *model.Proposal) *model.Proposal {
 }
 
 func newDiffCommand() *cobra.Command {
-	return setClientFunc(&cobra.Command{
-		Use:   "diff ID",
-		Short: "Print the difference between a revision's file and the previous one",
-	}, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
-		diff, err := api.GetRevisionDiff(command.Context(), arguments[0])
+	command := &cobra.Command{Use: "diff ID [FILE]", Short: "Compare a proposal's file with its previous revision, or with FILE"}
+	assignments := command.Flags().StringArray("set", nil, setFlagUsage)
+	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
+		diff, err := loadDiff(command, api, arguments, *assignments)
 		if err != nil {
 			return err
 		}
@@ -82,4 +82,22 @@ func newDiffCommand() *cobra.Command {
 			}
 		})
 	})
+}
+
+func loadDiff(command *cobra.Command, api *client.Client, arguments, assignments []string) (*model.RevisionDiff, error) {
+	if len(arguments) == 1 {
+		return api.GetRevisionDiff(command.Context(), arguments[0])
+	}
+	source, err := loadSource(arguments[1], command.InOrStdin(), assignments)
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := api.GetProposal(command.Context(), arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	if proposal.Source == "" {
+		return nil, &model.Problem{Code: model.ErrorInvalidState, Detail: "the file of proposal " + proposal.ID + " was removed, or is hidden from your role"}
+	}
+	return &model.RevisionDiff{PreviousID: proposal.ID, Text: report.FormatDiff(proposal.ID, proposal.Source, source.name, source.script.Text)}, nil
 }

@@ -3,9 +3,19 @@ package report
 import (
 	"fmt"
 	"io"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/diff"
 
 	"github.com/pgland/pgland/model"
 )
+
+// FormatDiff returns a unified diff of two files, or "" if they are equal. It is not escaped.
+func FormatDiff(oldName, oldSource, newName, newSource string) string {
+	// A CR alone also ends a line comment, so the text after it must not appear inside one. Doubling it keeps it distinct from CR LF.
+	lineEndings := strings.NewReplacer("\r\n", "\r\n", "\r", "\r\r\n")
+	return string(diff.Diff(oldName, []byte(lineEndings.Replace(oldSource)), newName, []byte(lineEndings.Replace(newSource))))
+}
 
 // listReferenceFields returns the lines about the change and the ticket in a report's header.
 func listReferenceFields(proposal *model.Proposal) (fields [][]string) {

@@ -42,7 +42,7 @@ func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", StoredRowsRule)
 	case proposal.Verdict == nil && proposal.Rehearsal != nil && proposal.Rehearsal.Result.HasWideRow:
 		fmt.Fprintln(output, "\nWARNING: no undo will be possible.", wideRowRule)
-	case proposal.Rehearsal != nil && !proposal.Redacted && !proposal.ValuesRemoved && proposal.State != model.StateRefused:
+	case proposal.Rehearsal != nil && !proposal.Redacted && !proposal.ValuesRemoved && !proposal.ValuesOmitted && proposal.State != model.StateRefused:
 		writeHiddenTableWarnings(output, proposal.Rehearsal.Result.Tables)
 	}
 }
