@@ -91,6 +91,42 @@ this. A lower priority for the flush would trade it against replay, which has on
 The present moment misses 0.5 s at p99 except for single requests on 1 GB. Only a flush without a restart
 would remove the fixed cost.
 
+## Shorter stops
+
+I had concluded above that only a flush without a restart would help. PostgreSQL's debug log showed otherwise. Of a stop
+of 260 ms, 32 copied a WAL segment, 84 wrote the shared buffers, 60 flushed the kernel's cache as the startup process
+exited, and 22 freed the shared memory.
+
+These figures are from five shared cores of a busy machine, with a database of 3 to 4 GB and all files in memory. A function
+on the primary made 30,000 row writes a second, and 50 to 75 MB/s of WAL. Single changes were run once or twice.
+
+| Change | Gain |
+| --- | --- |
+| 16 MB of replay buffers instead of 64 | Promotion and stop: 167 against 270 ms. With the other changes and no full-page images: 95 and 88 against 204 and 246 ms. It costs replay 9 to 14%. |
+| A segment switch ends the standby's WAL, so that the promotion copies nothing. `pg_wal` and `pg_control` are outside the store. The kernel writes back every 20 ms. Unrequested snapshots follow 128 MB instead of 32, and a snapshot waits for a lag of 2 MB instead of 128 KB. (Measured together.) | Promotion: 33 against 138 ms. p50 to the first query: 234 against 403 ms. |
+| That writeback alone | Replay: 173 against 157 MB/s. It was harmful while replay's `close` calls waited behind it. |
+| Reading the catalogs while a branch's postmaster starts | The first session: 31 against 45 ms, but the start took 62 against 53. p50: 220 against 234 ms, which is within the noise. |
+| One spare in addition | Harmful: p50 523 against 220 ms |
+
+| Three alternating pairs | Before | After |
+| --- | --- | --- |
+| To the first query, p50, ms | 553, 599, 709 | 268, 263, 298 |
+| The slowest of 16 | 1,130, 1,119, 1,367 | 399, 475, 599 |
+| A restarted host receives and replays 1.7 GB, MB/s | 132, 125, 128 | 144, 152, 146 |
+
+The roofline is a plain standby with 2 GB of buffers, at 264 MB/s for that WAL. **The target of 90% of that, or 200 MB/s, is missed.** In a
+profile, redo used a third of a core, and receiving the WAL into new memory over half of one. Steps of 256 MB alternated between about
+110 and 230 MB/s, which suggests that this machine's first touch of memory is the limit. That is not proven, and replay in a steady
+state was not measured. The host and the working copy each still store the WAL.
+
+The writeback stores a page again whenever it is evicted again. Without full-page images, at 47,000 writes/s, the store took 53,000
+pages a second and 1.5 cores, of which FUSE's transport is more than half. With a request every 0.8 s, its CPU time is as before.
+
+What remains of a request is 40 ms of promotion, 35 of stop, 70 for the new postmaster, 35 for its setup and 60 for the client's session.
+
+With the rarer snapshots, a restarted host at first waited for `snapshot_interval` before its last one. I took that for slow replay,
+and tried larger buffers in vain.
+
 ## Mistakes
 
 - go-fuse ignores the status of a read that also returns a result, so a page with a wrong checksum was
