@@ -67,6 +67,7 @@ Each file records one design decision: the problem, every option with its measur
 - [shadow-soundness](shadow-soundness.md): Making staging equal plain SQL
 - [shadow-staging](shadow-staging.md): Staging and repair
 - [shadow-swap](shadow-swap.md): The swap, and snapshots that are older than it
+- [small-landing-latency](small-landing-latency.md): The time from `land` to the verdict of a small proposal
 - [source-review](source-review.md): A review against the sources
 - [standby-corruption](standby-corruption.md): The corrupt standbys: Patroni's crash recovery
 - [swap-markers](swap-markers.md): Failing old snapshots exactly
