@@ -35,7 +35,7 @@ The counts are from three alternating runs of `--parts hot-row --rate 3000 --hot
 The machine's load average rose to 149, so the times decide nothing: a p50 of 191, 379, 150 ms without the changes, and 141, 255, 187 with them.
 P5 failed at the client in two of the runs without them, and in all three with them, once with a p99.9 of 602 ms.
 
-Three alternating runs on 32 cores at 40,000 writes/s compared a2aead2e with 56c9b5c8. That range has many other changes. P5 held in all of them.
+Three alternating runs on 32 cores at 40,000 writes/s compared a2aead2e with 56c9b5c8. That range has the first two changes and many others. P5 held in all of them.
 
 | | a2aead2e | 56c9b5c8 |
 | --- | --- | --- |
