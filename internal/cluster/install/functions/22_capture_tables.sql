@@ -93,7 +93,7 @@ BEGIN
 END $$;
 
 -- True if an update has set each of column_names, in every row, from an earlier time to the current one. A
--- column was NULL in all rows or in none. The overwrite rule then learns no more from all rows than from one.
+-- column was NULL in all rows or in none, and can round to seconds. The overwrite rule then learns no more from all rows than from one.
 CREATE OR REPLACE FUNCTION pgland.has_only_stamps(target oid, capture_number bigint, column_names jsonb)
 RETURNS boolean LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET jit = off SET auto_explain.log_min_duration = -1 AS $$
 DECLARE
@@ -108,7 +108,8 @@ BEGIN
       EXECUTE format($query$
         SELECT is_current AND (old_count = 0 OR old_count = row_count AND old_min > '1000-01-01' AND old_max < new_min)
         FROM (SELECT count(*) AS row_count, count(%1$I) AS old_count, min(%1$I) AS old_min, max(%1$I) AS old_max FROM %2$s) old_rows,
-          (SELECT count(*) = count(%1$I) AND min(%1$I) >= now() - interval '0.5 s' AND max(%1$I) <= statement_timestamp() AS is_current, min(%1$I) AS new_min FROM %3$s) new_rows
+          (SELECT count(*) = count(%1$I) AND min(%1$I) >= now() - interval '0.5 s' AND max(%1$I) <= statement_timestamp() + interval '0.5 s' AS is_current,
+             min(%1$I) AS new_min FROM %3$s) new_rows
         $query$, column_name, pgland.find_capture_table(target, capture_number, true), pgland.find_capture_table(target, capture_number, false))
       INTO is_stamped;
     END IF;
