@@ -88,3 +88,8 @@ therefore switches the setting around that DDL. With a DDL audit, the update que
 
 Statistics count rolled-back writes, and command tags do not. Where they differ, the tables are scanned if they were small at the last count, because
 writing the further rows took longer than scanning them. Otherwise the landing is refused.
+
+## The size of the gap
+
+The first gap under `shadow` was at least 120,000 values. With a sequence at 1,400 and a generated column `lpad(id::text, 5, '0')`, 20,000 rows then got 2,047 distinct numbers,
+and a ledger with partitions up to 100,000 was refused. That minimum is now proportional to the used values. This narrows the case, but any gap can cross some limit.

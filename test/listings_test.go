@@ -39,7 +39,7 @@ func TestListFindsATableWithOrWithoutQuotes(t *testing.T) {
 	h.execute(`CREATE TABLE "Orders" (id int)`)
 	h.rehearseAfter("", `INSERT INTO "Orders" VALUES (1)`)
 	for name, expectedCount := range map[string]int{
-		`Orders`: 1, `"Orders"`: 1, `public.Orders`: 1, `public."Orders"`: 1, `"public"."Orders"`: 1, `orders`: 0, `pgland.Orders`: 0, `""`: 0,
+		`Orders`: 1, `"Orders"`: 1, `public.Orders`: 1, `public."Orders"`: 1, `"public"."Orders"`: 1, `orders`: 1, `order`: 0, `pgland.Orders`: 0, `""`: 0,
 	} {
 		page, err := h.api.ListProposals(h.ctx, client.ListOptions{Table: name})
 		require.NoError(t, err)

@@ -20,7 +20,8 @@ DECLARE
   seconds numeric := extract(epoch FROM duration);
   sample_seconds numeric := least(greatest(seconds / 400, 0.01), 0.3);
   max_value numeric := least(definition.seqmax, (
-    SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
+    SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff
+      WHEN 'numeric'::regtype THEN 10::numeric ^ (information_schema._pg_numeric_precision(atttypid, atttypmod) - information_schema._pg_numeric_scale(atttypid, atttypmod)) - 1 END)
     FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE refclassid = 'pg_class'::regclass AND refobjid = target));
   last_position numeric;
@@ -30,10 +31,11 @@ BEGIN
   PERFORM pg_sleep(sample_seconds);
   last_position := pgland.get_sequence_position(definition);
   -- The addend and the factor cover the sampling error.
-  step_count := 2 * ((last_position - earlier_position) / definition.seqincrement + 2) * seconds / sample_seconds;
+  step_count := 2 * (last_position - earlier_position) / definition.seqincrement * seconds / sample_seconds + least(4 * seconds / sample_seconds, 1600);
   remaining_count := (max_value - last_position) / definition.seqincrement;
-  -- A sample misses batch jobs, and the claims of other landings.
-  step_count := greatest(step_count, least(1000 * seconds, remaining_count / 10000));
+  -- A sample misses batch jobs, and the claims of other landings. That allowance is at most 0.1% of the used values
+  -- a second, because partitions and formats are often sized for the sequence's current magnitude.
+  step_count := greatest(step_count, least(1000 * seconds, (last_position - definition.seqmin) / definition.seqincrement / 1000 * seconds, remaining_count / 10000));
   step_count := least(step_count, remaining_count / 100);
   RETURN last_position + floor(greatest(step_count, 0)) * definition.seqincrement;
 END $$;
