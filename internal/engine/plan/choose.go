@@ -76,8 +76,8 @@ func prefersShadow(evidence *Shadow, load *Load, shadow, inPlace *Plan) bool {
 		return false
 	case inPlace.ExpectedDuration < evidence.MinDuration:
 		return false
-	case inPlace.Chance < 0.5:
-		return shadow.ExpectedDuration < inPlace.ExpectedDuration
+	case inPlace.Chance < 0.5 && shadow.ExpectedDuration < inPlace.ExpectedDuration:
+		return true
 	}
 	// A scan does not count, because staging repeats it.
 	return evidence.WrittenRowCount >= minShadowRowCount && evidence.IsCheaper(shadow.ExpectedDuration, inPlace.TransactionDuration)
