@@ -112,3 +112,20 @@ func TestWriteAfterClockReadingRequiresDeclaration(t *testing.T) {
 		b.land(model.DraftOptions{Unasserted: []string{"1", "2", "3", "4"}})
 	})
 }
+
+func TestReturnedClockReadingRequiresLiteral(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for name, script := range map[string]string{
+		"timestamp": "SELECT now() \\gset\nINSERT INTO samples (id, moment) VALUES (1, :'now');",
+		"epoch":     "SELECT extract(epoch FROM now())::bigint AS epoch \\gset\nINSERT INTO samples (id, amount) VALUES (1, :epoch);",
+	} {
+		f.run(name, func(_ *testing.T, b *testBranch) {
+			b.runPsql(script)
+			b.requireRemedy(1, "--literal 1")
+			b.requireRemedy(2, "it sends back", model.DraftOptions{Unasserted: []string{"1"}})
+			b.requireRemedy(1, "--literal 1", model.DraftOptions{Literal: []int{2}})
+			b.propose(model.DraftOptions{Unasserted: []string{"1"}, Literal: []int{2}})
+		})
+	}
+}
