@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/cluster/primary"
@@ -260,10 +261,18 @@ func (f *fixture) startPausedAttempt(request landing.Request, pauser *pgx.Conn) 
 	_, err := pauser.Exec(f.t.Context(), `SELECT pg_advisory_lock(1)`)
 	require.NoError(f.t, err)
 	finished := make(chan error, 1)
-	go func() {
-		_, err := f.lander.NewLanding(request).Attempt(f.t.Context())
+	var attemptTask sync.WaitGroup
+	f.t.Cleanup(attemptTask.Wait) // The attempt of a failed test must end before the fixture closes its connections.
+	attemptTask.Go(func() {
+		err := panics.Call(func() error {
+			_, err := f.lander.NewLanding(request).Attempt(f.t.Context())
+			return err
+		})
+		if recovered := panics.Find(err); recovered != nil {
+			f.t.Errorf("%v\n%s", recovered, recovered.Stack)
+		}
 		finished <- err
-	}()
+	})
 	for isWaiting := false; !isWaiting; time.Sleep(time.Millisecond) {
 		if len(finished) > 0 {
 			require.FailNow(f.t, "the attempt ended before the pause", "%v", <-finished)
