@@ -29,7 +29,7 @@ Those calls are functions with cached plans, and a trivial statement costs 0.01 
 | --- | --- | --- |
 | The wait for a backlog ends 10 fence durations after the fence. The factor doubles whenever the backlog outlasts it. | The wait was 1 s for any backlog within a second of a fence, also for one that autovacuum caused. A row with a utilization of 90% drains a fence's backlog in 9 times its duration. | Waits fell from 43, 31, 44 to 23, 28, 21. That this timer caused the p99 is inferred from its value: no local run reached it. |
 | No dry run before a fence that leaves the gate open, unless an attempt has timed out | It holds the same rows for as long as the attempt would. | Dry runs fell from 26, 20, 23 to 6, 11, 8. Each had cost more than the fence. |
-| A landing waits for a session that is being reset. After DDL, the leader replaces one session and the catalog in the background. | Any DDL outdates all sessions, and the reference load has some every 10 s. | **No gain was measured**: 10, 8, 6 connections before, and 10, 12, 14 after, including those in the background. Eight submitters need more than one session. A test shows that a single landing after DDL opens none. It costs one query every 200 ms. |
+| A landing waits for a session that is being reset. After DDL, the leader replaces one session and the catalog in the background. | Any DDL outdates all sessions, and the reference load has some every 10 s. | **No gain was measured**: 10, 8, 6 connections before, and 10, 12, 14 after, including those in the background. Eight submitters need more than one session. A test shows that a single landing after DDL opens none. It cost one query every 200 ms, so commit 0ef51bd2 was reverted. |
 
 The counts are from three alternating runs of `--parts hot-row --rate 3000 --hot-row-rate 1000`, with and without these changes, and 31 to 45 attempts in each.
 The machine's load average rose to 149, so the times decide nothing: a p50 of 191, 379, 150 ms without the changes, and 141, 255, 187 with them.

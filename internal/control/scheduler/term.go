@@ -71,7 +71,6 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
-	t.tasks.Go(func() { s.repeat(ctx, "refresh the landing sessions", pollInterval, nil, t.lander.RefreshSessions) })
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
 	t.tasks.Go(func() { s.repeat(ctx, "observe the gate's holders", pollInterval, nil, t.lander.ObserveGate) })
 	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshFollowers) })

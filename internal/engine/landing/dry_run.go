@@ -106,11 +106,6 @@ func (a *attempt) warmSession(ctx context.Context) error {
 		return nil
 	}
 	a.session.markWarm(nil)
-	return a.compileFunctions(ctx)
-}
-
-// compileFunctions calls the fence's own functions and rolls back. Those of the verdict need a lease.
-func (a *attempt) compileFunctions(ctx context.Context) error {
 	a.result = &model.Result{}
 	defer func() { a.result = nil }()
 	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
@@ -122,9 +117,6 @@ func (a *attempt) compileFunctions(ctx context.Context) error {
 		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
 		a.guard.QueueWarmUp(batch, a.transaction.Secret)
 		batch.Queue(`SELECT pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
-		if a.request.Lease.ProposalID == "" {
-			return a.transaction.Send(ctx, batch)
-		}
 		a.queueVerdictPreparation(batch)
 		if err := a.queueVerdict(batch, time.Now()); err != nil {
 			return err

@@ -38,8 +38,6 @@ type Lander struct {
 	observers            sync.WaitGroup
 	// skipsVerification is true only in tests, which have no branches.
 	skipsVerification bool
-	// nextRefreshAt is used only by RefreshSessions.
-	nextRefreshAt time.Time
 
 	catalogMutex sync.Mutex
 	// catalogs is by role, because the search path is.

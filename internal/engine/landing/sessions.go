@@ -160,13 +160,3 @@ func (p *sessionPool) close() {
 	}
 	p.idle = nil
 }
-
-// listIdleRoles returns the role of each idle session.
-func (p *sessionPool) listIdleRoles() (roles []string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, session := range p.idle {
-		roles = append(roles, session.role)
-	}
-	return roles
-}
