@@ -228,7 +228,7 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 	// typedLeafOIDs is nil except in the first chunk of a typed capture.
 	var typedLeafOIDs, nextLeafOIDs []uint32
 	destinations := []any{&write.topStatementIndex, &isFromTrigger, &leafOID, &oldImages, &newImages, &write.IsOriginal, &write.isCompared, &write.IsUnchanged, &write.IsSole, nil}
-	if len(rows.FieldDescriptions()) > len(destinations) {
+	if rows.Err() == nil && len(rows.FieldDescriptions()) > len(destinations) { // FieldDescriptions panics after a failed query.
 		destinations = append(destinations, &typedLeafOIDs)
 	}
 	_, err := pgx.ForEachRow(rows, destinations, func() error {
