@@ -93,3 +93,16 @@ writing the further rows took longer than scanning them. Otherwise the landing i
 
 The first gap under `shadow` was at least 120,000 values. With a sequence at 1,400 and a generated column `lpad(id::text, 5, '0')`, 20,000 rows then got 2,047 distinct numbers,
 and a ledger with partitions up to 100,000 was refused. That minimum is now proportional to the used values. This narrows the case, but any gap can cross some limit.
+
+A format limits digits, and no analysis finds every format. The margin is therefore at most 1% of the distance to the next power of ten until customers have
+reached one of the landing's ranges. A gap can then pass such a limit only if the file's own rows end within 1% of it, or if customers used that 1% during one try.
+That is a difference in generated values which the promises allow. An exact rule, which fails a claim that has more digits than gapless values would have, was not built:
+a ledger at 6 million that grows by 10,000 a second needs a range beyond 10 million, and would wait for minutes.
+
+The first version lifted the limit after a failed claim, and never landed on a table with a primary key. There a customer who reaches the range waits for the
+landing's row, so the watchdog ends the attempt before any claim. The next attempt now compares the sequence with the first range instead.
+
+## `xmax` in computed SQL
+
+The dumps of rewritten queries, which already find `SKIP LOCKED`, also show `xmax`. A landing that has added row locks is refused if they do.
+Repeating it as written would not help, because the locks of the rolled-back attempt remain in `xmax`.

@@ -1,7 +1,7 @@
 package execution
 
 // Code that no analysis has seen can use SKIP LOCKED, NOWAIT or lock_timeout in any execution, and can then omit
-// rows that customers have locked. Such code runs with PostgreSQL's dumps of rewritten queries, which show those
+// rows that customers have locked. It can also read xmax. Such code runs with PostgreSQL's dumps of rewritten queries, which show those
 // uses whichever text, view, rule or policy they came from. Whatever would hide a use from the dumps is refused too.
 //
 // A cached plan is not dumped again, but each execution of opaque code starts with DISCARD PLANS.
@@ -17,7 +17,7 @@ import (
 )
 
 // lockStateWords occur in the text of any code that can use lock state, or can compute SQL that does.
-var lockStateWords = []string{"skip", "nowait", footprint.LockTimeoutSetting, "execute"}
+var lockStateWords = []string{"skip", "nowait", "xmax", footprint.LockTimeoutSetting, "execute"}
 
 // lockStateSources is the result of pgland.find_lock_state_sources.
 type lockStateSources struct {
@@ -95,6 +95,8 @@ func (t *Transaction) findLockStateUse(sources *lockStateSources, settingFunctio
 	switch dumps := t.session.dumps; {
 	case dumps.lockFeature != "":
 		return "SQL that the proposal executed uses " + dumps.lockFeature, ""
+	case dumps.readsXmax && t.program.AddsRowLocks:
+		return "SQL that the rehearsal did not trace reads xmax, which shows every lock of a row", ""
 	case settingFunction != "":
 		return "the function " + settingFunction + " sets lock_timeout or client_min_messages" + hidesUses, settingFunction
 	case dumps.canBeSuppressed:

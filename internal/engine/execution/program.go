@@ -39,6 +39,8 @@ type Program struct {
 	OldestRunningXID string
 	// CapturesEachRow forbids the capture by statement, which lacks the age of each row version.
 	CapturesEachRow bool
+	// AddsRowLocks is true if the execution can follow or take row locks that the file does not, which xmax would show.
+	AddsRowLocks bool
 	// Dependencies is nil if no analysis of the current schema exists.
 	Dependencies *Dependencies
 	SetvalMode   footprint.SetvalMode

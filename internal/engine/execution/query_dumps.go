@@ -20,6 +20,8 @@ const (
 	// setConfigField identifies a call of set_config, and setStatementNode a SET statement or clause.
 	setConfigField   = " :funcid 2078 "
 	setStatementNode = "{VARIABLESETSTMT :kind "
+	// xmaxField identifies a reference to the system column xmax.
+	xmaxField = " :varattno -4 "
 )
 
 // lockFeatures maps the fields that use lock state to their SQL.
@@ -36,6 +38,7 @@ type dumpSummary struct {
 	canBeSuppressed    bool
 	hasUnexpandedViews bool
 	hasLargeStatement  bool
+	readsXmax          bool
 }
 
 func (s *Session) handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice) {
@@ -65,6 +68,7 @@ func (d *dumpSummary) addDump(dump string, isTopLevel bool) {
 		}
 	}
 	d.hasUnexpandedViews = d.hasUnexpandedViews || slices.ContainsFunc(unexpandedNodes, func(node string) bool { return strings.Contains(dump, node) })
+	d.readsXmax = d.readsXmax || strings.Contains(dump, xmaxField)
 	d.hasLargeStatement = d.hasLargeStatement || len(dump) > maxDumpBytes
 }
 

@@ -145,6 +145,7 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	}
 	program.OldestRunningXID = l.request.OldestRunningXID
 	program.SetvalMode = evidence.SetvalMode
+	program.AddsRowLocks = !evidence.Footprint.ReadsRowLocks()
 	program.SetQueue(evidence.Queue)
 	l.program = program
 	l.heat = &heatMap{}

@@ -83,7 +83,12 @@ func (a *attempt) redirectSequences(ctx context.Context) error {
 	growthCount := min(a.rangeConflictCount+a.unfencedErrorCount, maxRangeGrowthCount)
 	duration := (minRangeDuration + 2*a.plan.TransactionDuration) << (2 * growthCount)
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3)`, a.transaction.Secret, names, duration)
+	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3, $4)`, a.transaction.Secret, names, duration, a.firstRangePositions).QueryRow(func(row pgx.Row) error {
+		if a.firstRangePositions != nil {
+			return row.Scan(nil)
+		}
+		return row.Scan(&a.firstRangePositions)
+	})
 	return a.transaction.Send(ctx, batch)
 }
 

@@ -18,6 +18,8 @@ import (
 type planner struct {
 	// rangeConflictCount counts the attempts whose range of identifiers a sequence has reached.
 	rangeConflictCount int
+	// firstRangePositions is the result of the first call of pgland.redirect_sequences.
+	firstRangePositions []int64
 
 	evidence *rehearsal.Evidence
 	program  *execution.Program

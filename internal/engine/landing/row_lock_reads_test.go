@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/sql/proposal"
+	"github.com/pgland/pgland/model"
 )
 
 func TestFileThatReadsXmaxSeesOnlyItsOwnLocks(t *testing.T) {
@@ -40,4 +43,14 @@ func TestFileThatReadsXmaxSeesOnlyItsOwnLocks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestComputedSQLThatReadsXmaxOnlyOnThePrimaryIsRefused(t *testing.T) {
+	f := newFixture(t, queriesSchema)
+	request := f.prepare(executeSource)
+	declaredRequest := f.prepare(proposal.LockIndependentDirective + "\n" + executeSource)
+	f.setComputedSQL(`INSERT INTO notes SELECT id FROM accounts WHERE id = 1 AND xmax = 0`)
+	_, err := f.land(request)
+	assert.Contains(t, requireRefusal(t, err, model.ReasonSQLError).Message, "reads xmax")
+	f.requireLanded(declaredRequest)
 }

@@ -44,6 +44,8 @@ type job struct {
 	request landing.Request
 	// reportProgress receives a sentence for the proposal's record.
 	reportProgress func(string)
+	// rangeConflictCount counts the landing's earlier jobs whose sequence range customers reached.
+	rangeConflictCount int
 
 	id     int64
 	secret string

@@ -45,6 +45,8 @@ type Landing struct {
 	clock        clockTransaction
 	// needsAllLeaves is true once a job has ended with errMissingLeaf.
 	needsAllLeaves bool
+	// rangeConflictCount counts the jobs whose sequence range customers reached.
+	rangeConflictCount int
 	// comparison is nil unless the rehearsal left that to the landing.
 	comparison *lateComparison
 	job        *job
@@ -174,7 +176,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves}
+		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves, rangeConflictCount: l.rangeConflictCount}
 		l.job.clock = &l.clock
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
@@ -221,7 +223,11 @@ func (l *Landing) handleError(ctx context.Context, err error) error {
 	if l.job == nil {
 		return err
 	}
-	err = l.job.classifyError(ctx, cmp.Or(l.job.findRangeConflict(ctx), err))
+	rangeConflict := l.job.findRangeConflict(ctx)
+	if rangeConflict != nil {
+		l.rangeConflictCount++
+	}
+	err = l.job.classifyError(ctx, cmp.Or(rangeConflict, err))
 	if restart, isRestart := errors.AsType[*restartError](err); isRestart {
 		if l.job.hasOverloaded.Load() {
 			restart = errOverload

@@ -87,7 +87,7 @@ func TestStagingStartsAgainIfGeneratedValuesWouldPrecedeThoseOfACustomer(t *test
 
 func TestGapOfARangeIsProportionalToTheSequenceAndItsColumn(t *testing.T) {
 	t.Parallel()
-	for columnType, position := range map[string]int{"bigint CHECK (id < 10000)": 1400, "numeric(6)": 950_000} {
+	for columnType, position := range map[string]int{"bigint CHECK (id < 10000)": 1400, "numeric(6)": 950_000, "varchar(5)": 94_000} {
 		t.Run(columnType, func(t *testing.T) {
 			f := newFixture(t, fmt.Sprintf(`CREATE SEQUENCE event_ids START %d; CREATE TABLE events (id %s PRIMARY KEY DEFAULT nextval('event_ids'), account_id int)`, position, columnType))
 			f.requireLanded(f.stage(f.submit(`UPDATE accounts SET balance = balance + 1 WHERE id <= 1000;

@@ -26,12 +26,12 @@ func formatRangedDefault(sequenceOID uint32) string {
 	return fmt.Sprintf(`pg_catalog.nextval(pg_catalog.current_setting('pgland.range_%d')::pg_catalog.oid::pg_catalog.regclass)`, sequenceOID)
 }
 
-// createSequenceRanges precedes the job's first batch.
+// createSequenceRanges precedes the job's first batch. Each earlier conflict doubles the distance of the ranges.
 func (j *job) createSequenceRanges(ctx context.Context) error {
 	duration := minRangeDuration + maxSlowdown*(execution.SumDurations(j.expected.Durations)+time.Duration(j.countCopiedRows())*copyRowDuration)
 	for _, oid := range j.rangedSequenceOIDs {
-		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4)`,
-			j.id, j.secret, oid, duration)
+		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5)`,
+			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0)
 		if err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func (a *analyzer) verifyLockStateUses(file *proposal.File) error {
 // NewLockStateRefusal refuses a proposal whose result can depend on locks because of cause.
 // function is the name of a stored function whose declaration would remove that cause, or "".
 func NewLockStateRefusal(cause, function string) *model.Refusal {
-	hint := fmt.Sprintf("If no row is omitted because it is locked, add `%s` to the file", proposal.LockIndependentDirective)
+	hint := fmt.Sprintf("If no lock of another session changes its result, add `%s` to the file", proposal.LockIndependentDirective)
 	if function != "" {
 		hint += fmt.Sprintf(", or have an administrator run `%s`", declaration.LockIndependent.FormatCommand(function))
 	}

@@ -12,7 +12,8 @@
 
 -- Returns a position that target is unlikely to pass within duration, by a sample of its rate. The
 -- distance is at most 1% of the values that remain for the sequence and for the columns that it fills.
-CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval) RETURNS bigint
+-- has_conflicted is true once customers have reached an earlier range of the same landing.
+CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval, has_conflicted boolean) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
@@ -25,17 +26,23 @@ DECLARE
     FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE refclassid = 'pg_class'::regclass AND refobjid = target));
   last_position numeric;
+  observed_count numeric;
   step_count numeric;
   remaining_count numeric;
 BEGIN
   PERFORM pg_sleep(sample_seconds);
   last_position := pgland.get_sequence_position(definition);
   -- The addend and the factor cover the sampling error.
-  step_count := 2 * (last_position - earlier_position) / definition.seqincrement * seconds / sample_seconds + least(4 * seconds / sample_seconds, 1600);
+  observed_count := 2 * (last_position - earlier_position) / definition.seqincrement * seconds / sample_seconds;
+  step_count := observed_count + least(4 * seconds / sample_seconds, 1600);
   remaining_count := (max_value - last_position) / definition.seqincrement;
   -- A sample misses batch jobs, and the claims of other landings. That allowance is at most 0.1% of the used values
   -- a second, because partitions and formats are often sized for the sequence's current magnitude.
   step_count := greatest(step_count, least(1000 * seconds, (last_position - definition.seqmin) / definition.seqincrement / 1000 * seconds, remaining_count / 10000));
+  -- A format can limit the number of digits, so only customers' own use may bring the sequence near a further digit.
+  IF NOT has_conflicted THEN
+    step_count := least(step_count, 2 * observed_count + (10::numeric ^ length(abs(last_position)::text) - last_position) / definition.seqincrement / 100);
+  END IF;
   step_count := least(step_count, remaining_count / 100);
   RETURN last_position + floor(greatest(step_count, 0)) * definition.seqincrement;
 END $$;
@@ -93,17 +100,20 @@ END $$;
 
 -- Makes nextval on the sequences with names return values of a range until the verdict, which is expected within duration.
 -- Each gets the file of a scratch sequence, so defaults, identity columns, stored code and currval run unchanged.
-CREATE OR REPLACE FUNCTION pgland.redirect_sequences(secret text, names text[], duration interval) RETURNS void
+-- It returns the position that precedes each range. first_positions is that result of the landing's first attempt, or NULL.
+CREATE OR REPLACE FUNCTION pgland.redirect_sequences(secret text, names text[], duration interval, first_positions bigint[]) RETURNS bigint[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   targets oid[];
   target oid;
   slot integer := 0;
   scratch regclass;
+  positions bigint[] := '{}';
+  has_conflicted boolean;
 BEGIN
   PERFORM pgland.require_secret(secret);
   -- A proposal's code cannot be this statement, even if it has registered a secret.
-  IF current_query() <> 'SELECT pgland.redirect_sequences($1, $2, $3)' THEN
+  IF current_query() <> 'SELECT pgland.redirect_sequences($1, $2, $3, $4)' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
   PERFORM pg_sequence_last_value(unnest(pgland.find_redirectable_sequences(names))); -- Its lock excludes ALTER SEQUENCE.
@@ -122,9 +132,12 @@ BEGIN
     END LOOP;
     -- The row lock waits for another landing that has redirected target.
     INSERT INTO pgland.pending_objects SELECT 'sequence_file', oid, relfilenode::bigint FROM pg_class WHERE oid = target FOR UPDATE;
-    INSERT INTO pgland.pending_objects VALUES ('sequence_range', target, setval(scratch, pgland.predict_sequence_position(target, duration)));
+    has_conflicted := (pg_sequence_last_value(target) > first_positions[cardinality(positions) + 1]) IS TRUE;
+    positions := positions || setval(scratch, pgland.predict_sequence_position(target, duration, has_conflicted));
+    INSERT INTO pgland.pending_objects VALUES ('sequence_range', target, positions[cardinality(positions)]);
     UPDATE pg_class SET relfilenode = pg_relation_filenode(scratch) WHERE oid = target;
   END LOOP;
+  RETURN positions;
 END $$;
 
 -- Ends the redirection of target, and claims the values after initial_position that were drawn.

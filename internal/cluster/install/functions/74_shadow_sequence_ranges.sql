@@ -1,6 +1,6 @@
 -- The ranges of a job: see 28_sequence_ranges.sql. Its sessions draw from the sequence range_J_S instead of the sequence S.
 
-CREATE OR REPLACE FUNCTION pgland_shadow.create_sequence_range(job bigint, secret text, target oid, duration interval) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_sequence_range(job bigint, secret text, target oid, duration interval, has_conflicted boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
@@ -14,7 +14,7 @@ BEGIN
       USING ERRCODE = 'PL002', HINT = 'Put the INSERT before every UPDATE and DELETE.';
   END IF;
   EXECUTE format('CREATE SEQUENCE %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s', name, definition.seqincrement, definition.seqmin, definition.seqmax,
-    least(pgland.predict_sequence_position(target, duration)::numeric + definition.seqincrement, definition.seqmax));
+    least(pgland.predict_sequence_position(target, duration, has_conflicted)::numeric + definition.seqincrement, definition.seqmax));
   PERFORM pgland_shadow.set_privileges(name, 'USAGE', pgland.get_proposal_role());
 END $$;
 
