@@ -14,6 +14,7 @@ const (
 	objectColumn       ObjectType = "column"
 	objectFunction     ObjectType = "function"
 	objectLoginTrigger ObjectType = "login trigger"
+	objectPublication  ObjectType = "publication"
 )
 
 // Kind is a property that an administrator can declare for an object.
@@ -34,6 +35,7 @@ var (
 	NoIncrementalReaders = registerKind("no-incremental-readers", objectTable, "No consumer finds its changed rows by xmin or by a timestamp.")
 	HarmlessLoginTrigger = registerKind("harmless-login-trigger", objectLoginTrigger, "Proposals are correct although it sees their runner as session_user.")
 	LockIndependent      = registerKind("lock-independent", objectFunction, "Its result does not depend on other sessions' locks.")
+	GradualUpdates       = registerKind("gradual-updates", objectPublication, "Its consumers may receive a large update row by row, after it has committed.")
 	// Only pgland.replace_functions reads this kind.
 	_ = registerKind("queueable", objectFunction, "A landing may queue its updates although the proposal's role does not own it.")
 )

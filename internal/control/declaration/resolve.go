@@ -22,6 +22,7 @@ var expectedNames = map[ObjectType]string{
 	objectColumn:       "[SCHEMA.]TABLE.COLUMN or [SCHEMA.]TABLE.*, where TABLE is not a view or a partition",
 	objectFunction:     "[SCHEMA.]FUNCTION or SCHEMA.FUNCTION(TYPE, ...)",
 	objectLoginTrigger: "the name of an event trigger on login",
+	objectPublication:  "the name of a publication that is not pgland's",
 }
 
 // resolveObject returns the only object of objectType that name matches. The schema can be omitted.

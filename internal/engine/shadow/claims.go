@@ -1,8 +1,11 @@
 package shadow
 
 import (
+	"context"
 	"slices"
 	"sync"
+
+	"github.com/pgland/pgland/internal/base/clock"
 )
 
 // tableClaims gives each table to one landing at a time. A swap would invalidate another's copy of it.
@@ -26,4 +29,37 @@ func (c *tableClaims) releaseClaim(tableNames []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.claimedNames = slices.DeleteFunc(c.claimedNames, func(name string) bool { return slices.Contains(tableNames, name) })
+}
+
+// claimTables waits until l has the claim of its tables.
+func (l *Landing) claimTables(ctx context.Context) error {
+	for reported := ""; !l.hasClaim; {
+		blocker := l.tryClaimTables(ctx)
+		if blocker == "" {
+			break
+		}
+		if blocker != reported {
+			reported = blocker
+			l.reportProgress(blocker)
+		}
+		err := clock.Sleep(ctx, maxBlockerPollInterval)
+		if err != nil {
+			return err
+		}
+	}
+	l.hasClaim = true
+	return nil
+}
+
+// tryClaimTables returns "" if it has taken the claim, and otherwise what l waits for.
+func (l *Landing) tryClaimTables(ctx context.Context) string {
+	tableNames := l.request.Evidence.Shadow.WrittenTables
+	if !l.stager.claims.tryClaim(tableNames) {
+		return "waiting for another shadow landing on the same table"
+	}
+	blocker := l.stager.describeUnpublishedSwap(ctx, tableNames)
+	if blocker != "" {
+		l.stager.claims.releaseClaim(tableNames)
+	}
+	return blocker
 }

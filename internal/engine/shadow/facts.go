@@ -154,6 +154,9 @@ func (p *planner) completeTable(ctx context.Context, t *table) (err error) {
 	t.triggers, err = p.inspectTriggers(ctx, t, t.leaves, t.writes)
 	if err == nil && t.isSwapped() {
 		p.getTableUnit(t)
+		err = p.addPublicationGuards(ctx, t)
+	}
+	if err == nil && t.isSwapped() {
 		err = t.requireSwappable()
 	}
 	if err != nil {

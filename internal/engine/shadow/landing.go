@@ -84,20 +84,6 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 	}
 }
 
-func (l *Landing) claimTables(ctx context.Context) error {
-	for tryCount := 0; !l.hasClaim && !l.stager.claims.tryClaim(l.request.Evidence.Shadow.WrittenTables); tryCount++ {
-		if tryCount == 0 {
-			l.reportProgress("waiting for another shadow landing on the same table")
-		}
-		err := clock.Sleep(ctx, maxBlockerPollInterval)
-		if err != nil {
-			return err
-		}
-	}
-	l.hasClaim = true
-	return nil
-}
-
 // lateComparison is a rehearsal on a new branch, which runs beside the staging.
 type lateComparison struct {
 	cancel context.CancelFunc

@@ -1,4 +1,4 @@
--- Administrators' declarations about tables, columns, functions and login triggers.
+-- Administrators' declarations about tables, columns, functions, login triggers and publications.
 --
 --   1. A declaration is in effect only while its object has the stored OID, name and definition digest.
 --   2. A restore changes OIDs, so `pgland init` then binds each declaration to the object with its name and digest.
@@ -20,6 +20,9 @@ RETURNS TABLE (object_oid oid, column_number smallint, object_name text, name_pa
   UNION ALL
   SELECT oid, 0::smallint, quote_ident(evtname), ARRAY[evtname], evtfoid
   FROM pg_event_trigger WHERE object_type = 'login trigger' AND evtevent = 'login'
+  UNION ALL
+  SELECT oid, 0::smallint, quote_ident(pubname), ARRAY[pubname], NULL::oid
+  FROM pg_publication WHERE object_type = 'publication' AND pubname NOT IN ('pgland_keyed', 'pgland_keyless')
 $$;
 
 -- Returns an empty value if function_oid is NULL. The settings fix how the constants in a definition are printed.

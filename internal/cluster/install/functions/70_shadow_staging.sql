@@ -84,11 +84,7 @@ BEGIN
      WHERE c.oid = target AND (c.relkind <> 'r' OR c.relpersistence <> 'p' OR a.amname <> 'heap' OR c.oid < 16384)),
     (SELECT format('role "%s" has no privilege to write it', proposal_role) WHERE NOT EXISTS (
        SELECT FROM unnest(lineage) o WHERE has_any_column_privilege(proposal_role, o, 'INSERT, UPDATE') OR has_table_privilege(proposal_role, o, 'DELETE'))),
-    (SELECT format('the subscribers of publication %I would not receive the change', p.pubname) FROM pg_publication p
-     WHERE p.pubname NOT IN ('pgland_keyed', 'pgland_keyless') AND (p.puballtables
-       OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (lineage))
-       OR EXISTS (SELECT FROM pg_publication_namespace, pg_class c
-                  WHERE pnpubid = p.oid AND (c.oid = ANY (lineage) AND pnnspid = c.relnamespace OR pnnspid = 'pgland_shadow'::regnamespace))) LIMIT 1),
+    (pgland_shadow.find_publication_obstacle(target)).cause,
     pgland_shadow.find_foreign_slot(),
     pgland_shadow.find_lost_order(target),
     (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.format_neutral_assignment(target) IS NULL),

@@ -9,6 +9,9 @@ BEGIN
   RETURN NOT EXISTS (SELECT FROM pgland.list_declarations() WHERE kind = 'no-incremental-readers' AND object_oid = target);
 END $$;
 
+CREATE OR REPLACE FUNCTION pgland_shadow.needs_rewrite(target oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN pgland_shadow.has_incremental_reader(target) OR pgland_shadow.is_published(target::regclass);
+
 CREATE OR REPLACE FUNCTION pgland_shadow.create_rewrite_queue(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET event_triggers = off AS $$
 DECLARE
@@ -105,7 +108,7 @@ BEGIN
   END IF;
   SELECT * INTO rewrite FROM pgland_shadow.rewrites WHERE job_id = job AND table_oid = target FOR UPDATE;
   -- In a restored dump the queue has another OID, and every row a new xmin.
-  is_done := (queue = rewrite.queue_oid AND EXISTS (SELECT FROM pg_class WHERE oid = target) AND pgland_shadow.has_incremental_reader(target)) IS NOT TRUE;
+  is_done := (queue = rewrite.queue_oid AND EXISTS (SELECT FROM pg_class WHERE oid = target) AND pgland_shadow.needs_rewrite(target)) IS NOT TRUE;
   IF NOT is_done THEN
     EXECUTE format('SELECT array_agg(ctid), array_agg(keys), max(ctid) FROM (SELECT ctid, keys FROM %s WHERE ctid > $1 OFFSET $2 LIMIT $3) next', queue)
       INTO positions, chunks, last_position USING after_position, skipped_count, chunk_count;
@@ -143,8 +146,11 @@ BEGIN
   LOCK TABLE pgland_shadow.jobs IN SHARE MODE;
   SELECT c.oid::regclass INTO table_name FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id JOIN pg_class c ON c.oid = table_oid
     WHERE transaction_id IS NOT NULL AND queue_oid = to_regclass(format('pgland_shadow.written_%s_%s', id, table_oid))
-      AND pgland_shadow.has_incremental_reader(table_oid);
-  IF FOUND THEN
+      AND pgland_shadow.needs_rewrite(table_oid);
+  IF pgland_shadow.is_published(table_name::regclass) AND FOUND THEN
+    RAISE 'the subscribers of % would miss the rows of a large change, which are not rewritten yet: let a pgland server run until '
+      'pgland_shadow.rewrites is empty, or remove the table from its publications', table_name;
+  ELSIF FOUND THEN
     RAISE 'a consumer that polls % by xmin would miss the rows of a large change, which are not rewritten yet: let a pgland server run until '
       'pgland_shadow.rewrites is empty, or, if there is no such consumer, run `pgland declare no-incremental-readers %`', table_name, table_name;
   END IF;
