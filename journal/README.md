@@ -70,6 +70,7 @@ Each file records one design decision: the problem, every option with its measur
 - [small-landing-latency](small-landing-latency.md): The time from `land` to the verdict of a small proposal
 - [source-review](source-review.md): A review against the sources
 - [standby-corruption](standby-corruption.md): The corrupt standbys: Patroni's crash recovery
+- [swap-beside-publications](swap-beside-publications.md): Conveying a swap to logical replication
 - [swap-markers](swap-markers.md): Failing old snapshots exactly
 - [swap-observers](swap-observers.md): What consumers and the planner observe of a swap
 - [test-reliability](test-reliability.md): Tests that failed at random
