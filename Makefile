@@ -28,6 +28,7 @@ test: prerequisites
 ifeq ($(PACKAGES),./...)
 	$(GO_TEST) $$(go list ./... | grep -v '/test$$\|/differential$$')
 	scripts/test-differential.sh $(TEST_FLAGS)
+	scripts/test-extensions.sh $(TEST_FLAGS)
 	$(GO_TEST) -parallel $(TEST_CLUSTER_CONCURRENCY) ./test
 else
 	$(GO_TEST) $(PACKAGES)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Usage: install-conda-postgres.sh MAJOR_VERSION NAME
+# Usage: install-conda-postgres.sh MAJOR_VERSION NAME [PACKAGE]...
 #
-# Installs PostgreSQL from conda-forge in the directory NAME of pgland's cache,
+# Installs PostgreSQL and the further packages from conda-forge in the directory NAME of pgland's cache,
 # unless it is there, and prints the directory of its programs.
 set -euo pipefail
 
@@ -23,7 +23,7 @@ if ! "$prefix/bin/postgres" --version &>/dev/null; then
 	rm -rf "$prefix"
 	trap 'rm -rf "$prefix"' EXIT
 	micromamba create --yes --quiet --root-prefix "$cache_directory/micromamba" --prefix "$prefix" \
-		--override-channels --channel conda-forge "postgresql=$1" 9>&- >&2
+		--override-channels --channel conda-forge "postgresql=$1" "${@:3}" 9>&- >&2
 	trap - EXIT
 fi
 echo "$prefix/bin"

@@ -12,6 +12,7 @@ type ObjectType string
 const (
 	objectTable        ObjectType = "table"
 	objectColumn       ObjectType = "column"
+	objectTrigger      ObjectType = "trigger"
 	objectFunction     ObjectType = "function"
 	objectLoginTrigger ObjectType = "login trigger"
 	objectPublication  ObjectType = "publication"
@@ -32,6 +33,8 @@ var Kinds []Kind
 var (
 	Overwrite            = registerKind("overwrite", objectColumn, "Proposals may overwrite customers' writes to it.")
 	AuditTable           = registerKind("audit-table", objectTable, "An undo leaves its rows.")
+	Skippable            = registerKind("skippable", objectTrigger, "A proposal may skip it with pgland:skip-trigger.")
+	Pure                 = registerKind("pure", objectFunction, "It reads and writes no table, and its result depends only on its arguments and on settings.")
 	NoIncrementalReaders = registerKind("no-incremental-readers", objectTable, "No consumer finds its changed rows by xmin or by a timestamp.")
 	HarmlessLoginTrigger = registerKind("harmless-login-trigger", objectLoginTrigger, "Proposals are correct although it sees their runner as session_user.")
 	LockIndependent      = registerKind("lock-independent", objectFunction, "Its result does not depend on other sessions' locks.")

@@ -20,6 +20,7 @@ type object struct {
 var expectedNames = map[ObjectType]string{
 	objectTable:        "[SCHEMA.]TABLE, which is not a view or a partition",
 	objectColumn:       "[SCHEMA.]TABLE.COLUMN or [SCHEMA.]TABLE.*, where TABLE is not a view or a partition",
+	objectTrigger:      "[SCHEMA.]TABLE.TRIGGER, where TABLE is not a view or a partition",
 	objectFunction:     "[SCHEMA.]FUNCTION or SCHEMA.FUNCTION(TYPE, ...)",
 	objectLoginTrigger: "the name of an event trigger on login",
 	objectPublication:  "the name of a publication that is not pgland's",

@@ -15,6 +15,7 @@ import (
 func (t *Transaction) QueuePermissions(batch *pgx.Batch, isOpaque bool) {
 	tableNames := t.program.File.CreatedTableNames
 	t.canChangeObjects = isOpaque
+	t.queueSkippedTriggers(batch)
 	if isOpaque {
 		t.queueLockStateSources(batch)
 	}

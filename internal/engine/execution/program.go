@@ -80,6 +80,10 @@ func NewProgram(file *proposal.File, tables *catalog.Catalog) (*Program, error) 
 		return nil, err
 	}
 	program := &Program{File: file, Catalog: tables, Overwrites: rule, steps: map[Step]boundStep{}}
+	err = program.verifySkippedTriggers()
+	if err != nil {
+		return nil, err
+	}
 	for index, statement := range file.Statements {
 		program.steps[Step{StepStatement, index}] = boundStep{sql: statement.SQL, line: statement.Line, description: "the change", copyTarget: findCopyTarget(file, statement.Line)}
 	}

@@ -177,6 +177,9 @@ func (d *Division) FormatPart(keyRange KeyRange) (string, error) {
 		}
 		fmt.Fprintf(&source, "-- pgland:overwrite %s\n", strings.Join(names, "."))
 	}
+	for _, trigger := range part.SkippedTriggers {
+		source.WriteString(trigger.FormatDirective() + "\n")
+	}
 	source.WriteString("-- pgland:change\n")
 	if part.IsLockIndependent {
 		source.WriteString(proposal.LockIndependentDirective + "\n")

@@ -52,6 +52,7 @@ SELECT json_build_object(
         'is_unique', indisunique,
         'is_exclusion', indisexclusion,
         'is_deferrable', NOT indimmediate,
+        'needs_rows', (SELECT amname = 'ivfflat' FROM pg_class index_class JOIN pg_am am ON am.oid = index_class.relam WHERE index_class.oid = indexrelid),
         'is_inherited', EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid),
         'predicate', coalesce(pg_get_expr(indpred, indrelid), 'true'),
         'expressions', pg_get_expr(indexprs, indrelid),
@@ -100,7 +101,8 @@ SELECT json_build_object(
     WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (SELECT oid FROM tree) OR confrelid IN (SELECT oid FROM tree))
       AND (to_jsonb(k) ->> 'conenforced')::boolean IS NOT FALSE),
   'triggers', (
-    SELECT json_agg(json_build_object('table_oid', tgrelid::bigint, 'function_oid', tgfoid::bigint, 'definition', pg_get_triggerdef(t.oid)) ORDER BY tgname)
+    SELECT json_agg(json_build_object('table_oid', tgrelid::bigint, 'function_oid', tgfoid::bigint, 'definition', pg_get_triggerdef(t.oid),
+      'name', tgname, 'is_from_root', tgparentid <> 0 OR tgrelid = $1::oid) ORDER BY tgname)
     FROM pg_trigger t JOIN tree ON tree.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)),
   'partition_columns', ARRAY(SELECT DISTINCT attname FROM columns JOIN pg_partitioned_table ON partrelid = attrelid AND attnum = ANY (partattrs)),

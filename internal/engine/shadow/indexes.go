@@ -33,6 +33,8 @@ type indexFacts struct {
 	IsUnique     bool   `json:"is_unique"`
 	IsExclusion  bool   `json:"is_exclusion"`
 	IsDeferrable bool   `json:"is_deferrable"`
+	// NeedsRows is true if the quality of the index depends on the rows that exist when it is created, as for IVFFlat's centroids.
+	NeedsRows bool `json:"needs_rows"`
 	// IsInherited is true for a partition of another index.
 	IsInherited bool   `json:"is_inherited"`
 	Predicate   string `json:"predicate"`
@@ -104,7 +106,7 @@ func (t *table) listIndexes(hasHotRow bool) (filledOIDs, builtOIDs []uint32) {
 	for _, index := range t.facts.Indexes {
 		switch {
 		case !slices.ContainsFunc(t.leaves, func(leaf *catalog.Table) bool { return leaf.OID == index.TableOID }):
-		case t.facts.Leaves[index.TableOID].RowCount > maxRowCount || (t.canHaveStaleConflict() && t.enforcesIndex(index.OID)):
+		case (t.facts.Leaves[index.TableOID].RowCount > maxRowCount && !index.NeedsRows) || (t.canHaveStaleConflict() && t.enforcesIndex(index.OID)):
 			filledOIDs = append(filledOIDs, index.OID)
 		default:
 			builtOIDs = append(builtOIDs, index.OID)

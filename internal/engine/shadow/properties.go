@@ -26,7 +26,7 @@ var allowedProperties = map[string]string{
 	"column": `attidentity=|a|d attgenerated=|s|v attstorage=p|e|m|x attcompression=|p|l
 		attrelid attname atttypid attlen attnum attcacheoff atttypmod attndims attbyval attalign attnotnull atthasdef atthasmissing
 		attisdropped attislocal attinhcount attcollation attstattarget attacl attoptions attfdwoptions attmissingval`,
-	"index": `amname=btree|hash|gin|gist|spgist|brin
+	"index": `amname=btree|hash|gin|gist|spgist|brin|bloom|hnsw|ivfflat
 		indexrelid indrelid indnatts indnkeyatts indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indisclustered
 		indisvalid indcheckxmin indisready indislive indisreplident indkey indcollation indclass indoption indexprs indpred`,
 	"constraint": `contype=c|f|n|p|t|u|x conperiod=false

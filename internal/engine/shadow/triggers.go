@@ -31,9 +31,12 @@ func (p *planner) inspectTriggers(ctx context.Context, t *table, leaves []*catal
 	const remedy = "Add a condition on the partition key."
 	var triggers []*routine.Trigger
 	var expected []string
+	records := slices.DeleteFunc(slices.Clone(t.facts.Triggers), func(record routine.TriggerRecord) bool {
+		return record.IsFromRoot && p.program.File.SkipsTrigger(p.program.Catalog, t.OID, record.Name)
+	})
 	for index, leaf := range leaves {
 		var err error
-		triggers, err = p.routines.InspectTriggers(ctx, p.program.Catalog, leaf, t.facts.Triggers, writes)
+		triggers, err = p.routines.InspectTriggers(ctx, p.program.Catalog, leaf, records, writes)
 		if err != nil {
 			return nil, err
 		}

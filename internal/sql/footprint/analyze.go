@@ -204,6 +204,7 @@ func Analyze(ctx context.Context, querier catalog.Querier, file *proposal.File, 
 func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, pass analysisPass) (*analyzer, error) {
 	a := newAnalyzer(ctx, querier, tables)
 	a.analysisPass = pass
+	a.schema.file = file
 	implicit := a.analyzeImplicitCode()
 	var origins []Origin
 	analyzePart := func(origin Origin, sql string) {
@@ -233,8 +234,7 @@ func runAnalysisPass(ctx context.Context, querier catalog.Querier, file *proposa
 		return nil, err
 	}
 	if a.irreversibleFunction != "" {
-		return nil, &proposal.Error{Message: fmt.Sprintf(
-			"a function, a trigger or dynamic SQL that the proposal invokes can call %s, whose effect a refusal could not undo", a.irreversibleFunction)}
+		return nil, newIrreversibleCallError(a.irreversibleFunction)
 	}
 	for _, origin := range origins {
 		a.rootSites[origin].addOrigin(origin)

@@ -19,17 +19,17 @@ func modelCompiledTrigger(trigger *triggerDefinition) *syntax.Procedure {
 		action = fields[0] + " := ROW(" + strings.Join(fields[2:], ", ") + ")"
 	case name == "tsvector_update_trigger_column" && len(fields) > 2:
 		action = fields[0] + " := ROW(" + strings.Join(fields[1:], ", ") + ")"
-	case name == "moddatetime" && len(fields) == 1:
-		action = fields[0] + " := CURRENT_TIMESTAMP"
 	case name == "suppress_redundant_updates_trigger":
 		action = "IF NEW IS NOT DISTINCT FROM OLD THEN RETURN NULL; END IF"
 	default:
 		return nil
 	}
-	function := &functionDefinition{
-		Language:   "plpgsql",
-		Definition: "CREATE FUNCTION model() RETURNS trigger LANGUAGE plpgsql AS " + syntax.QuoteLiteral("BEGIN "+action+"; RETURN NEW; END"),
-	}
+	return parseTriggerFunction("CREATE FUNCTION model() RETURNS trigger LANGUAGE plpgsql AS " + syntax.QuoteLiteral("BEGIN "+action+"; RETURN NEW; END"))
+}
+
+// parseTriggerFunction returns nil if definition is empty.
+func parseTriggerFunction(definition string) *syntax.Procedure {
+	function := &functionDefinition{Language: "plpgsql", Definition: definition}
 	function.parseBody()
 	return function.body
 }

@@ -8,6 +8,7 @@ SELECT coalesce(json_agg(json_build_object(
   'accepts_null', NOT p.proisstrict,
   'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'),
+  'is_pure', pgland.is_pure_function(p.oid),
   'is_trigger', p.prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
   'is_definer', p.prosecdef,
   'setting_names', ARRAY(SELECT pg_catalog.split_part(setting, '=', 1) FROM pg_catalog.unnest(p.proconfig) setting),

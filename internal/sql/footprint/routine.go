@@ -23,8 +23,8 @@ var dynamicFunctions = []string{
 	"ts_stat", "ts_rewrite", "currtid2",
 }
 
-// tableFreeExtensions have C functions that are not immutable but read no table.
-var tableFreeExtensions = []string{"pgcrypto", "uuid-ossp", "pg_trgm", "unaccent", "hstore", "citext"}
+// tableFreeExtensions have C functions that are volatile but read no table.
+var tableFreeExtensions = []string{"pgcrypto", "uuid-ossp", "pg_trgm"}
 
 // unrepeatableFunctions are built in and not volatile, but can change within a transaction.
 var unrepeatableFunctions = []string{"statement_timestamp", "current_setting", "pg_trigger_depth", "pg_current_snapshot", "txid_current_snapshot"}
@@ -37,7 +37,7 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 	if name == "" || name == "*" {
 		return
 	}
-	if proposal.IsIrreversibleFunction(name) {
+	if proposal.IsIrreversibleFunction(name) && !isTransactionalMessage(name, arguments) {
 		a.recordIrreversibleCall(name, env)
 		return
 	}
@@ -68,7 +68,7 @@ func (a *analyzer) analyzeStoredCalls(expression *pg.Node, env environment) {
 
 func (a *analyzer) analyzeOverload(function *functionDefinition, arguments []*pg.Node, env environment) {
 	a.recordFunctionSettings(function)
-	a.callsUnrepeatable = a.callsUnrepeatable || function.isCompiled() && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
+	a.callsUnrepeatable = a.callsUnrepeatable || (function.isCompiled() || function.IsPure) && (function.Volatility == "v" || slices.Contains(unrepeatableFunctions, function.Name))
 	switch {
 	case function.body != nil:
 		a.analyzeFunction(function, arguments, env)

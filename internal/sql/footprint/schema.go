@@ -13,6 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
+	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -42,6 +43,8 @@ type schema struct {
 	prefetched map[uint32]*tableDefinition
 	// objects holds the OIDs of the definitions that were returned.
 	objects map[uint32]bool
+	// file is nil unless the schema omits the triggers that it skips.
+	file *proposal.File
 	createdObjects
 }
 
@@ -172,6 +175,7 @@ type triggerDefinition struct {
 	Definition   string `json:"definition"`
 	FunctionName string `json:"function_name"`
 	FunctionOID  uint32 `json:"function_oid"`
+	TableOID     uint32 `json:"table_oid"`
 	// IsConditional is true if it may not fire in some partition, because it is disabled there or absent.
 	IsConditional bool `json:"is_conditional"`
 
@@ -200,6 +204,7 @@ type functionDefinition struct {
 	Language       string   `json:"language"`
 	Volatility     string   `json:"volatility"`
 	Extension      string   `json:"extension"`
+	IsPure         bool     `json:"is_pure"`
 	IsTrigger      bool     `json:"is_trigger"`
 	IsDefiner      bool     `json:"is_definer"`
 	SettingNames   []string `json:"setting_names"`
@@ -274,9 +279,9 @@ func (f *functionDefinition) changesContext() bool {
 
 func (f *functionDefinition) isCompiled() bool { return f.Language == "c" || f.Language == "internal" }
 
-// isTableFree reports whether f is an extension's compiled function that reads no table.
+// isTableFree reports whether f has no body to analyze, and is known to read no table.
 func (f *functionDefinition) isTableFree() bool {
-	return f.isCompiled() && f.Extension != "" && (f.Volatility == "i" || slices.Contains(tableFreeExtensions, f.Extension))
+	return f.IsPure || f.isCompiled() && f.Extension != "" && (f.Volatility == "i" || slices.Contains(tableFreeExtensions, f.Extension))
 }
 
 func (f *functionDefinition) parseBody() {
@@ -318,8 +323,20 @@ func (s *schema) getTableWith(oid uint32, relatedOIDs []uint32) *tableDefinition
 		s.err = fmt.Errorf("load the definition of %s: %w", s.catalog.GetTable(oid).QualifiedName, err)
 		return nil
 	}
-	s.tables[oid] = table
-	return table
+	s.tables[oid] = s.omitSkippedTriggers(table)
+	return s.tables[oid]
+}
+
+// omitSkippedTriggers does not change table, which the catalog caches.
+func (s *schema) omitSkippedTriggers(table *tableDefinition) *tableDefinition {
+	if s.file == nil || len(s.file.SkippedTriggers) == 0 {
+		return table
+	}
+	filtered := *table
+	filtered.Triggers = slices.DeleteFunc(slices.Clone(table.Triggers), func(trigger *triggerDefinition) bool {
+		return trigger.TableOID == table.RootOID && s.file.SkipsTrigger(s.catalog, table.RootOID, trigger.statement.GetTrigname())
+	})
+	return &filtered
 }
 
 func (t *tableDefinition) complete(s *schema, oid uint32) error {

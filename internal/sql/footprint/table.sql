@@ -40,6 +40,7 @@ SELECT json_build_object(
     WHERE partrelid = ANY (ARRAY(TABLE tree))),
   'triggers', ARRAY(
     SELECT json_build_object('definition', pg_get_triggerdef(g.oid), 'function_name', p.proname, 'function_oid', p.oid::bigint,
+      'table_oid', g.tgrelid::bigint,
       'is_conditional', ARRAY(TABLE tree) <> ARRAY(SELECT t FROM unnest(ARRAY(TABLE tree)) t WHERE EXISTS (
         SELECT FROM pg_trigger WHERE tgrelid = t AND tgname = g.tgname AND tgfoid = g.tgfoid
           AND tgenabled IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END))))

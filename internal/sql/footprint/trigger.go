@@ -37,8 +37,11 @@ func (a *analyzer) getTriggerBody(trigger *triggerDefinition) *syntax.Procedure 
 		return nil
 	}
 	a.recordFunctionSettings(function)
-	if function.isCompiled() && (function.IsBuiltin || function.Extension == "moddatetime") {
+	if function.isCompiled() && function.IsBuiltin {
 		return modelCompiledTrigger(trigger)
+	}
+	if function.isCompiled() {
+		return parseTriggerFunction(syntax.TranslateContribTrigger(function.Extension, syntax.GetNames(trigger.statement.Args)))
 	}
 	return function.body
 }

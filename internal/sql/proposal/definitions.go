@@ -59,6 +59,9 @@ func (d *definitions) checkDefinition(statement any, line int) string {
 		}
 		return selectMessage(node.Concurrent || !d.isCreatedRelation(node.Relation), schemaChangeMessage)
 	case *pg.AlterTableStmt:
+		if message := describeTriggerSwitch(node); message != "" && !d.isTemporaryRelation(node.Relation) {
+			return message
+		}
 		return selectMessage(!d.isTemporaryRelation(node.Relation) && (!d.isCreatedRelation(node.Relation) || hasForeignKey(node)), schemaChangeMessage)
 	case *pg.CommentStmt:
 		names := node.Object.GetList().GetItems()

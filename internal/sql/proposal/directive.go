@@ -24,6 +24,7 @@ const (
 	directiveReverts   = "reverts"
 	directiveAccept    = "accept"
 
+	directiveSkipTrigger     = "skip-trigger"
 	directiveLockIndependent = "lock-independent"
 	// LockIndependentDirective is the line that sets [File.IsLockIndependent].
 	LockIndependentDirective = "-- pgland:" + directiveLockIndependent
@@ -31,7 +32,7 @@ const (
 
 var directiveNames = []string{
 	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
-	directiveReverts, directiveAccept, directiveLockIndependent,
+	directiveReverts, directiveAccept, directiveLockIndependent, directiveSkipTrigger,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.

@@ -176,6 +176,8 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.addOverwrite(found)
 		case directiveLockIndependent:
 			err = p.setLockIndependent(found)
+		case directiveSkipTrigger:
+			err = p.addSkippedTrigger(found)
 		case directiveBatch:
 			err = p.setBatch(found)
 		case directiveTarget:

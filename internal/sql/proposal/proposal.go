@@ -67,6 +67,8 @@ type File struct {
 	RevertsID string
 	// IsLockIndependent is true if the author asserts that no use of SKIP LOCKED, NOWAIT or lock_timeout changes the result.
 	IsLockIndependent bool
+	// SkippedTriggers do not fire for the proposal's writes.
+	SkippedTriggers []SkippedTrigger
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Notes says what was ignored or translated, in the order of the file.

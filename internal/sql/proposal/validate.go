@@ -179,6 +179,9 @@ func checkSetting(name string) string {
 	if name == "role" || name == "session_authorization" {
 		return "role changes are not allowed: a proposal runs as its submitter's role"
 	}
+	if name == "session_replication_role" {
+		return "changing session_replication_role is not allowed, because it also disables foreign keys; " + skipTriggerRemedy
+	}
 	return selectMessage(isForbiddenSetting(name), fmt.Sprintf("changing the setting %.80q is not allowed: pgland controls it, so delete this statement", name))
 }
 

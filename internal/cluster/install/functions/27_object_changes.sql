@@ -119,7 +119,7 @@ BEGIN
   FOR object_kind, object_name, next_value IN
     SELECT kind, (SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = object_oid),
            value + (SELECT seqincrement FROM pg_sequence WHERE seqrelid = object_oid)
-    FROM pgland.list_pending_objects() WHERE kind NOT IN ('sequence_file', 'sequence_range') ORDER BY 1, 2
+    FROM pgland.list_pending_objects() WHERE kind NOT IN ('sequence_file', 'sequence_range', 'skipped_trigger') ORDER BY 1, 2
   LOOP
     row_count := NULL;
     IF counts_rows AND object_kind = 'created_table' THEN
@@ -154,6 +154,8 @@ BEGIN
       PERFORM pgland.advance_sequence(pending.object_oid, pending.value);
     ELSIF pending.kind = 'sequence_range' THEN
       PERFORM pgland.restore_sequence(pending.object_oid, pending.value);
+    ELSIF pending.kind = 'skipped_trigger' THEN
+      PERFORM pgland.restore_trigger(pending.object_oid, pending.value::integer);
     ELSIF pending.kind <> 'sequence_file' THEN
       PERFORM pgland.record_schema_change(ARRAY[pending.object_oid]);
     END IF;

@@ -15,6 +15,11 @@ RETURNS TABLE (object_oid oid, column_number smallint, object_name text, name_pa
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
   WHERE object_type = 'column' AND relkind IN ('r', 'p') AND NOT relispartition AND pgland.is_user_schema(nspname)
   UNION ALL
+  SELECT t.oid, 0::smallint, format('%I.%I.%I', nspname, relname, tgname), ARRAY[nspname, relname, tgname], tgfoid
+  FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE object_type = 'trigger' AND relkind IN ('r', 'p') AND NOT relispartition AND pgland.is_user_schema(nspname)
+    AND NOT tgisinternal AND NOT starts_with(tgname, 'pgland_')
+  UNION ALL
   SELECT p.oid, 0::smallint, (pg_identify_object('pg_proc'::regclass, p.oid, 0)).identity, ARRAY[nspname, proname], p.oid
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE object_type = 'function' AND prokind <> 'a'
   UNION ALL

@@ -13,6 +13,7 @@ var (
 	// valueGenerators are volatile, but access no table.
 	valueGenerators = []string{
 		"random", "random_normal", "gen_random_uuid", "gen_random_bytes", "uuidv4", "uuidv7", "uuid_generate_v4", "clock_timestamp", "nextval",
+		"gen_salt", "pgp_pub_encrypt", "pgp_pub_encrypt_bytea", "pgp_sym_encrypt", "pgp_sym_encrypt_bytea",
 	}
 	clockFunctions = []string{"now", "transaction_timestamp"}
 	// stableFunctions depend only on their arguments and on the session's settings.
@@ -42,6 +43,8 @@ var (
 func getCompiledTraits(called *function) (Traits, bool) {
 	isCompiled := called.IsBuiltIn || called.Language == "c" || (called.Language == "internal" && !called.IsAggregate)
 	switch {
+	case called.IsPure:
+		return Traits{}, true
 	case !isCompiled:
 		return Traits{}, false
 	case slices.Contains(valueGenerators, called.Name):

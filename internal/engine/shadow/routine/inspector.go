@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/control/declaration"
 	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -78,6 +79,9 @@ type function struct {
 	Name             string `json:"name"`
 	IsBuiltIn        bool   `json:"is_built_in"`
 	IsAggregate      bool   `json:"is_aggregate"`
+	IsPure           bool   `json:"is_pure"`
+	Extension        string `json:"extension"`
+	Signature        string `json:"signature"`
 	IsStrict         bool   `json:"is_strict"`
 	Volatility       string `json:"volatility"`
 	Language         string `json:"language"`
@@ -279,6 +283,9 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 		return traits, nil
 	case hasBegun:
 		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may be recursive", called.Name)
+	case called.Definition == "" && !called.IsBuiltIn && !called.IsAggregate:
+		remedy := fmt.Sprintf("If it reads and writes no table, have an administrator run `%s`.", declaration.Pure.FormatCommand(called.Signature))
+		return traits, obstacle.New(remedy, "function %s may depend on more than its arguments", called.Name)
 	case called.Definition == "":
 		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may depend on more than its arguments", called.Name)
 	}

@@ -38,6 +38,9 @@ type TriggerRecord struct {
 	TableOID    uint32 `json:"table_oid"`
 	FunctionOID uint32 `json:"function_oid"`
 	Definition  string `json:"definition"`
+	Name        string `json:"name"`
+	// IsFromRoot is false for a trigger that was created on a partition.
+	IsFromRoot bool `json:"is_from_root"`
 }
 
 // Trigger is a row trigger whose SQL is known.
@@ -140,6 +143,10 @@ func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
 	}
 	if err != nil {
 		return err
+	}
+	translation := syntax.TranslateContribTrigger(called.Extension, syntax.GetNames(t.statement.Args))
+	if called.Language == "c" && translation != "" {
+		called = &function{Name: called.Name, Language: "plpgsql", Volatility: "v", Definition: translation, IsDefiner: called.IsDefiner, Settings: called.Settings}
 	}
 	return t.inspectFunction(ctx, called)
 }
