@@ -55,6 +55,8 @@ type Proposal struct {
 
 	// Submitter is the name of the principal that submitted the file.
 	Submitter string `json:"submitter"`
+	// ActsFor is the person for whom Submitter, an agent, acts. That person cannot approve.
+	ActsFor string `json:"acts_for,omitempty"`
 	// Role is the database role as which the file is executed.
 	Role string `json:"role"`
 	// LandRequested is true once a principal has asked for the landing.

@@ -1,6 +1,11 @@
 package model
 
-import "time"
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
 
 // ApprovalState says whether a rehearsed proposal may land.
 type ApprovalState string
@@ -19,11 +24,48 @@ const (
 // Approval is the review status of a rehearsed proposal.
 type Approval struct {
 	State ApprovalState `json:"state" enum:"pending,approved,automatic,not_required"`
-	// Approver is the principal that approved, if State is ApprovalApproved.
+	// Approver is the latest principal that approved, if State is ApprovalApproved.
 	Approver string `json:"approver,omitempty"`
 	// Rule is the name of the rule, if State is ApprovalAutomatic.
 	Rule       string    `json:"rule,omitempty"`
 	ApprovedAt time.Time `json:"approved_at,omitzero"`
+	// Approvers has the persons whose approvals count, oldest first, also while more are needed.
+	Approvers []string `json:"approvers,omitempty"`
+	// UnmetRequirements is empty unless State is ApprovalPending.
+	UnmetRequirements []UnmetRequirement `json:"unmet_requirements,omitempty"`
+}
+
+// UnmetRequirement is a requirement of the policy that a proposal's approvals do not yet satisfy.
+type UnmetRequirement struct {
+	Name string `json:"name"`
+	// MissingApproverCount is the number of further persons who must approve.
+	MissingApproverCount int `json:"missing_approver_count"`
+	// Group, unless it is empty, must include one of those persons. Members lists it.
+	Group   string   `json:"group,omitempty"`
+	Members []string `json:"members,omitempty"`
+}
+
+// DescribeMissingApprovers completes the phrase "waiting for approval by".
+func (a *Approval) DescribeMissingApprovers() string {
+	missingCount := 1
+	var groups []string
+	for _, requirement := range a.UnmetRequirements {
+		missingCount = max(missingCount, requirement.MissingApproverCount)
+		member := "a member of " + requirement.Group
+		if requirement.Group != "" && !slices.Contains(groups, member) {
+			groups = append(groups, member)
+		}
+	}
+	members := strings.Join(groups, " and ")
+	switch {
+	case missingCount == 1 && members == "":
+		return "another person"
+	case missingCount == 1:
+		return members
+	case members == "":
+		return fmt.Sprintf("%d more persons", missingCount)
+	}
+	return fmt.Sprintf("%d more persons, including %s", missingCount, members)
 }
 
 // NeedsApproval reports whether the proposal is open and cannot land unless a person approves it.
@@ -35,7 +77,7 @@ func (p *Proposal) NeedsApproval() bool {
 type AuditEvent struct {
 	ID         int64     `json:"id"`
 	OccurredAt time.Time `json:"occurred_at"`
-	Action     string    `json:"action" enum:"submitted,revision_added,landing_requested,approved,landed,refused,paused,resumed,forgotten,effect_resolved,signed_in,token_created,token_revoked,policy_changed,rule_saved,rule_removed,declaration_saved,declaration_removed,declaration_expired"`
+	Action     string    `json:"action" enum:"submitted,revision_added,landing_requested,approved,landed,refused,paused,resumed,forgotten,effect_resolved,signed_in,token_created,token_revoked,policy_changed,rule_saved,rule_removed,requirement_saved,requirement_removed,group_saved,group_removed,declaration_saved,declaration_removed,declaration_expired"`
 	// Actor is a principal or an administrator's database login. It is empty for
 	// an action of pgland itself.
 	Actor      string `json:"actor"`

@@ -57,7 +57,7 @@ func TestConcurrentPolicyChangesDoNotMergeUnderRepeatableRead(t *testing.T) {
 	pgtest.Execute(t, second, `SET default_transaction_isolation = 'repeatable read'`)
 	isBlockedSQL := fmt.Sprintf(`SELECT pg_blocking_pids(%d) <> '{}'`, second.PgConn().PID())
 	result := make(chan error, 1)
-	go func() { result <- approval.SetPolicy(t.Context(), second, approval.Change{Rules: &[]approval.Rule{}}) }()
+	go func() { result <- approval.SetPolicy(t.Context(), second, approval.Change{Rules: &approval.RuleSet{}}) }()
 	pgtest.WaitUntilTrue(t, database.Connect(t), isBlockedSQL)
 	pgtest.Execute(t, first, `COMMIT`)
 	assert.NoError(t, <-result)

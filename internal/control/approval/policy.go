@@ -1,16 +1,16 @@
 // Package approval reads and changes the approval policy: whether proposals need
-// an approval, and the rules that grant one automatically.
+// an approval, the rules that grant one automatically, and the requirements for more.
 //
 // The policy is in the database and only an administrator can change it, so all
-// servers apply the same one. The database also evaluates and enforces it; the
-// migration "review" states the invariants.
+// servers apply the same one. The database also evaluates and enforces it;
+// functions/50_approval.sql in package install states the invariants.
 package approval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -23,8 +23,15 @@ const Wildcard = "*"
 
 // Policy decides which proposals need a person's approval.
 type Policy struct {
-	IsRequired bool   `json:"approval_required"`
-	Rules      []Rule `json:"rules"`
+	IsRequired bool `json:"approval_required"`
+	RuleSet
+}
+
+// RuleSet is the content of a rules file.
+type RuleSet struct {
+	Rules        []Rule        `json:"rules" toml:"rule"`
+	Requirements []Requirement `json:"requirements" toml:"requirement"`
+	Groups       []Group       `json:"groups" toml:"group"`
 }
 
 // Rule approves the proposals that satisfy all of its fields.
@@ -46,28 +53,32 @@ type Rule struct {
 // Change is an update of the policy. A nil field keeps its value.
 type Change struct {
 	IsRequired *bool
-	// Rules replace all current rules.
-	Rules *[]Rule
+	// Rules replaces all current rules, requirements and groups.
+	Rules *RuleSet
 }
 
-// Validate reports the first invalid rule.
+// Validate reports an invalid rule, requirement or group.
 func (c Change) Validate() error {
 	if c.Rules == nil {
 		return nil
 	}
-	var names []string
-	for index, rule := range *c.Rules {
+	set := c.Rules
+	return cmp.Or(
+		validateNames("rule", set.Rules, func(rule Rule) string { return rule.Name }),
+		validateNames("requirement", set.Requirements, func(requirement Requirement) string { return requirement.Name }),
+		validateNames("group", set.Groups, func(group Group) string { return group.Name }),
+		validateRules(set.Rules),
+		validateRequirements(set.Requirements, set.Groups))
+}
+
+func validateRules(rules []Rule) error {
+	for _, rule := range rules {
 		switch {
-		case rule.Name == "":
-			return fmt.Errorf("rule %d has no name", index+1)
-		case slices.Contains(names, rule.Name):
-			return fmt.Errorf("two rules have the name %q", rule.Name)
 		case len(rule.Principals) == 0 || len(rule.Tables) == 0:
 			return fmt.Errorf("rule %q needs both principals and tables: [%q] matches all", rule.Name, Wildcard)
 		case rule.MaxRows < 1:
 			return fmt.Errorf("rule %q has max_rows %d, expected at least 1", rule.Name, rule.MaxRows)
 		}
-		names = append(names, rule.Name)
 	}
 	return nil
 }
@@ -76,7 +87,11 @@ func (c Change) Validate() error {
 func GetPolicy(ctx context.Context, connection *pgx.Conn) (policy Policy, err error) {
 	err = connection.QueryRow(ctx, `
 		SELECT NOT EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required),
-		       (SELECT coalesce(jsonb_agg(r ORDER BY name), '[]') FROM pgland.approval_rules r)`).Scan(&policy.IsRequired, &policy.Rules)
+		       (SELECT coalesce(jsonb_agg(r ORDER BY name), '[]') FROM pgland.approval_rules r),
+		       (SELECT coalesce(jsonb_agg(r ORDER BY name), '[]')
+		        FROM (SELECT name, tables, min_rows, approver_count AS approvers, group_name AS "group" FROM pgland.approval_requirements) r),
+		       (SELECT coalesce(jsonb_agg(g ORDER BY name), '[]') FROM pgland.approval_groups g)`,
+	).Scan(&policy.IsRequired, &policy.Rules, &policy.Requirements, &policy.Groups)
 	if err != nil {
 		return Policy{}, fmt.Errorf("read the approval policy: %w", err)
 	}
@@ -96,7 +111,10 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 			return err
 		}
 		if change.Rules != nil {
-			if err := replaceRules(ctx, transaction, *change.Rules); err != nil {
+			if err := replaceRules(ctx, transaction, change.Rules.Rules); err != nil {
+				return err
+			}
+			if err := replaceRequirements(ctx, transaction, change.Rules.Requirements, change.Rules.Groups); err != nil {
 				return err
 			}
 		}
@@ -117,14 +135,11 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 func replaceRules(ctx context.Context, transaction pgx.Tx, rules []Rule) error {
 	names := []string{}
 	for _, rule := range rules {
-		tables := make([]string, len(rule.Tables))
-		for index, table := range rule.Tables {
-			var err error
-			if tables[index], err = resolveTable(ctx, transaction, table); err != nil {
-				return fmt.Errorf("rule %q: table %q: %w", rule.Name, table, err)
-			}
+		tables, err := resolveTables(ctx, transaction, rule.Tables)
+		if err != nil {
+			return fmt.Errorf("rule %q: %w", rule.Name, err)
 		}
-		_, err := transaction.Exec(ctx, `
+		_, err = transaction.Exec(ctx, `
 			INSERT INTO pgland.approval_rules AS r VALUES ($1, $2, $3, coalesce($4::text[], '{}'), $5)
 			ON CONFLICT (name) DO UPDATE SET principals = $2, tables = $3, destinations = excluded.destinations, max_rows = $5
 			WHERE r <> excluded`, rule.Name, rule.Principals, tables, rule.Destinations, rule.MaxRows)
@@ -135,6 +150,17 @@ func replaceRules(ctx context.Context, transaction pgx.Tx, rules []Rule) error {
 	}
 	_, err := transaction.Exec(ctx, `DELETE FROM pgland.approval_rules WHERE name <> ALL ($1)`, names)
 	return err
+}
+
+func resolveTables(ctx context.Context, transaction pgx.Tx, tables []string) (qualifiedNames []string, err error) {
+	for _, table := range tables {
+		name, err := resolveTable(ctx, transaction, table)
+		if err != nil {
+			return nil, fmt.Errorf("table %q: %w", table, err)
+		}
+		qualifiedNames = append(qualifiedNames, name)
+	}
+	return qualifiedNames, nil
 }
 
 // resolveTable returns the name under which reports count the writes to a table.

@@ -35,6 +35,8 @@ const (
 type Principal struct {
 	Name string
 	Kind Kind
+	// ActsFor is the person for whom an agent acts. It is empty for a person, and for a token of an earlier release.
+	ActsFor string
 	// Role is the database role as which the principal's proposals run.
 	Role string
 	// Scopes are those of the token, as [Scope] values.
@@ -69,14 +71,15 @@ func findPrincipal(ctx context.Context, database catalog.Querier, condition stri
 	var isRevoked, isExpired bool
 	// A membership with neither INHERIT nor SET gives no access to the role's data.
 	err := database.QueryRow(ctx, `
-		SELECT id, principal, kind, role_name::text, scopes, revoked_at IS NOT NULL, coalesce(expires_at <= now(), false),
+		SELECT id, principal, kind, coalesce(acts_for, ''), role_name::text, scopes, revoked_at IS NOT NULL, coalesce(expires_at <= now(), false),
 			ARRAY(SELECT target.rolname::text
 				FROM pgland.roles
 				JOIN pg_catalog.pg_roles target ON target.rolname = roles.role_name AND target.oid = coalesce(roles.role_oid, target.oid)
 				JOIN pg_catalog.pg_roles member ON member.rolname = tokens.role_name
 				WHERE pg_catalog.pg_has_role(member.oid, target.oid, 'USAGE, SET'))
 		FROM pgland.tokens WHERE `+condition, argument,
-	).Scan(&principal.tokenID, &principal.Name, &principal.Kind, &principal.Role, &principal.Scopes, &isRevoked, &isExpired, &principal.accessibleRoles)
+	).Scan(&principal.tokenID, &principal.Name, &principal.Kind, &principal.ActsFor, &principal.Role,
+		&principal.Scopes, &isRevoked, &isExpired, &principal.accessibleRoles)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, &TokenError{Cause: missingCause}

@@ -27,7 +27,7 @@ func RedactProposal(proposal *model.Proposal) *model.Proposal {
 		Version: proposal.Version, Submitter: proposal.Submitter, Role: proposal.Role, LandRequested: proposal.LandRequested,
 		SubmittedAt: proposal.SubmittedAt, Deadline: proposal.Deadline, Approval: proposal.Approval, Redacted: true,
 		AfterID: proposal.AfterID, Part: proposal.Part, RevertsID: proposal.RevertsID, RevertedByID: proposal.RevertedByID,
-		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates,
+		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates, ActsFor: proposal.ActsFor,
 	}
 	if proposal.Series != nil {
 		redacted.Series = &model.Series{LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}

@@ -21,7 +21,7 @@ const (
 	secretPrefix       = "pgland_"
 	tokenIDLength      = 10
 	maxPrincipalLength = 100
-	tokenColumns       = `id, principal, kind, role_name::text, scopes, allows_oidc, created_at, expires_at, revoked_at`
+	tokenColumns       = `id, principal, kind, coalesce(acts_for, ''), role_name::text, scopes, allows_oidc, created_at, expires_at, revoked_at`
 )
 
 // Token is the stored record of a token. It does not contain the secret.
@@ -29,6 +29,7 @@ type Token struct {
 	ID         string     `json:"id"`
 	Principal  string     `json:"principal"`
 	Kind       Kind       `json:"kind"`
+	ActsFor    string     `json:"acts_for,omitempty"`
 	Role       string     `json:"role"`
 	Scopes     []string   `json:"scopes"`
 	AllowsOIDC bool       `json:"oidc,omitempty"`
@@ -48,6 +49,8 @@ type TokenRequest struct {
 	// Principal is the name recorded on proposals, such as an email address.
 	Principal string
 	Kind      Kind
+	// ActsFor is the person for whom an agent acts, who cannot approve its proposals.
+	ActsFor string
 	// Role is a proposal role. It may be empty if there is only one.
 	Role string
 	// Scopes are [Scope] values. Empty means all of them for a person, and all
@@ -68,6 +71,8 @@ func (r TokenRequest) Validate() error {
 		return fmt.Errorf("principal is %q, expected 1 to %d printable characters without surrounding spaces", r.Principal, maxPrincipalLength)
 	case r.Kind != KindPerson && r.Kind != KindAgent:
 		return fmt.Errorf("kind is %q, expected %q or %q", r.Kind, KindPerson, KindAgent)
+	case r.Kind == KindPerson && r.ActsFor != "":
+		return fmt.Errorf("the token is for person %q, and only an agent can act for another person", r.Principal)
 	case r.Lifetime < 0:
 		return fmt.Errorf("lifetime is %s, expected a positive duration", r.Lifetime)
 	case r.AllowsOIDC && (r.Kind != KindPerson || !strings.Contains(r.Principal, "@")):
@@ -85,18 +90,36 @@ func CreateToken(ctx context.Context, database catalog.Querier, request TokenReq
 	if err != nil {
 		return nil, err
 	}
+	err = checkPersonExists(ctx, database, request.ActsFor)
+	if err != nil {
+		return nil, err
+	}
 	secret := secretPrefix + rand.Text()
 	rows, _ := database.Query(ctx, `
-		INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name, expires_at, scopes, allows_oidc)
-		VALUES ($1, $2, $3, $4, $5, now() + nullif($6::interval, '0'), $7, $8)
+		INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name, expires_at, scopes, allows_oidc, acts_for)
+		VALUES ($1, $2, $3, $4, $5, now() + nullif($6::interval, '0'), $7, $8, nullif($9, ''))
 		RETURNING `+tokenColumns,
 		strings.ToLower(rand.Text()[:tokenIDLength]), hashSecret(secret), request.Principal, request.Kind, role, request.Lifetime,
-		resolveScopes(request.Kind, request.Scopes), request.AllowsOIDC)
+		resolveScopes(request.Kind, request.Scopes), request.AllowsOIDC, request.ActsFor)
 	token, err := pgx.CollectExactlyOneRow(rows, pgx.RowToStructByPos[Token])
 	if err != nil {
 		return nil, fmt.Errorf("store the token: %w", err)
 	}
 	return &CreatedToken{Token: token, Secret: secret}, nil
+}
+
+// checkPersonExists rejects a misspelt name, which would leave the person free to approve. It accepts the empty name.
+func checkPersonExists(ctx context.Context, database catalog.Querier, name string) error {
+	var exists bool
+	err := database.QueryRow(ctx, `SELECT $1 = '' OR EXISTS (
+		SELECT FROM pgland.tokens WHERE kind = 'person' AND pgland.fold_name(principal) = pgland.fold_name($1))`, name).Scan(&exists)
+	switch {
+	case err != nil:
+		return fmt.Errorf("look up the person %q: %w", name, err)
+	case !exists:
+		return fmt.Errorf("no person has the name %q: use one from `pgland token list`, or create that person's token first", name)
+	}
+	return nil
 }
 
 func resolveRole(ctx context.Context, database catalog.Querier, requestedRole string) (string, error) {

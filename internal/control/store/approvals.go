@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	// ErrSelfApproval means that the approver submitted the proposal.
-	ErrSelfApproval = errors.New("a proposal must be approved by a principal other than its submitter")
+	// ErrSelfApproval means that the approver submitted the proposal, or that its submitter acts for the approver.
+	ErrSelfApproval = errors.New("a proposal must be approved by a principal other than its submitter and the person for whom that acts")
 	// ErrNotApprovable means that the proposal is not in the state rehearsed.
 	ErrNotApprovable = errors.New("only a proposal in the state rehearsed can be approved")
 	// ErrReviewHashMismatch means that the approver reviewed another file or other counts.
@@ -22,7 +22,7 @@ var (
 )
 
 // Approve durably records that approver reviewed the file and the counts that
-// reviewHash identifies, and starts the landing if that is requested. It changes
+// reviewHash identifies, and starts the landing if that is requested and needs no other approver. It changes
 // nothing if approver has a valid approval with that hash, or an approved landing has started.
 func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (model.Proposal, error) {
 	if !isValidID(id) {
@@ -65,17 +65,18 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	return model.Proposal{}, ErrNotApprovable
 }
 
-// checkApprover returns ErrSelfApproval if approver is the submitter, ignoring case and Unicode
+// checkApprover returns ErrSelfApproval if approver is the submitter or the person for whom that acts, ignoring case and Unicode
 // normalization. The database's lower() folds only ASCII in the locale C.
 func (s *Store) checkApprover(ctx context.Context, id, approver string) error {
 	var submitter string
-	err := s.pool.QueryRow(ctx, `SELECT submitter FROM pgland.proposals WHERE id = $1`, id).Scan(&submitter)
+	var actsFor string
+	err := s.pool.QueryRow(ctx, `SELECT submitter, coalesce(acts_for, '') FROM pgland.proposals WHERE id = $1`, id).Scan(&submitter, &actsFor)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return ErrNotFound
 	case err != nil:
 		return fmt.Errorf("read the submitter: %w", err)
-	case foldName(submitter) == foldName(approver):
+	case foldName(submitter) == foldName(approver) || foldName(actsFor) == foldName(approver):
 		return ErrSelfApproval
 	}
 	return nil

@@ -18,12 +18,11 @@ const (
 	confirmationTimeout = 3 * time.Second
 	pollInterval        = 500 * time.Millisecond
 	unconfirmedProgress = "waiting for a majority of the database nodes"
-	approvalProgress    = "waiting for approval by another person"
 )
 
 const (
 	summaryColumns = `p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
-		p.submitter, p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
+		p.submitter, coalesce(p.acts_for, ''), p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
 		CASE WHEN p.state = 'rehearsed' AND p.series_id IS NULL THEN pgland.get_approval(p.id)
 		  ELSE (SELECT pgland.describe_approval(a) FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id) ORDER BY approved_at DESC LIMIT 1) END,
 		v.confirmed IS FALSE, r.confirmed IS FALSE, coalesce(p.after_id, ''),
@@ -52,7 +51,7 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 	var isSeriesPaused bool
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
-		&p.Submitter, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
+		&p.Submitter, &p.ActsFor, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
 		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID, &p.Revision, &p.TicketURL, &p.Paused, &isSeriesPaused,
 	}, extraColumns...)...)
 	switch {
@@ -64,7 +63,7 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 	case p.State.IsFinal():
 		p.Deadline = time.Time{}
 	case p.LandRequested && p.NeedsApproval():
-		p.Progress = approvalProgress
+		p.Progress = "waiting for approval by " + p.Approval.DescribeMissingApprovers()
 	case isSeriesPaused && p.State == model.StateRehearsed:
 		p.Progress = "its series is paused"
 	case hasOpenPredecessor && (p.LandRequested || p.State == model.StateQueued):

@@ -25,7 +25,9 @@ const (
 
 // Submission is a valid proposal file and its author.
 type Submission struct {
-	Submitter      string
+	Submitter string
+	// ActsFor, unless it is empty, is the person for whom Submitter acts.
+	ActsFor        string
 	Role           string
 	IdempotencyKey string
 	Title          string
@@ -74,9 +76,9 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
-		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id, reverts_id)
+		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id, reverts_id, acts_for)
 		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13,
-		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, '')
+		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, ''), nullif($19, '')
 		WHERE ($9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9)
 		  AND ($18 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND submitter = $2) < $18)
 		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
@@ -85,7 +87,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		newID, submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
-		submission.RevertsID, submission.MaxOpenPerSubmitter)
+		submission.RevertsID, submission.MaxOpenPerSubmitter, submission.ActsFor)
 	queueReferences(batch, newID, submission)
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5 AND coalesce(change_key, '') = $8), false),

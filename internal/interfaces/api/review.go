@@ -38,7 +38,7 @@ type listFencesInput struct {
 func (a *API) addReviewOperations() {
 	addOperation(a, huma.Operation{
 		OperationID: "approve-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/approve", Summary: "Approve another principal's rehearsed proposal",
-		Description: "Starts the landing if that has been requested, and does not wait for it.",
+		Description: "Starts the landing if that has been requested and no other approver is needed, and does not wait for it.",
 		Metadata:    requireScope(auth.ScopeApprove),
 	}, approveProposal)
 	addOperation(a, huma.Operation{

@@ -94,7 +94,7 @@ func (f *reviewFixture) getProposal(t *testing.T, id string) *model.Proposal {
 
 func (f *reviewFixture) setRules(t *testing.T, rules ...approval.Rule) {
 	t.Helper()
-	require.NoError(t, approval.SetPolicy(t.Context(), f.Connect(t), approval.Change{Rules: &rules}))
+	require.NoError(t, approval.SetPolicy(t.Context(), f.Connect(t), approval.Change{Rules: &approval.RuleSet{Rules: rules}}))
 }
 
 func TestLandingWaitsForApprovalInEveryOrder(t *testing.T) {
@@ -260,7 +260,7 @@ func TestRulesApproveOnlyWhatTheyCover(t *testing.T) {
 	}
 
 	rules := []approval.Rule{{Name: "typo", Principals: []string{"*"}, Tables: []string{"acounts"}, MaxRows: 1}}
-	require.ErrorContains(t, approval.SetPolicy(t.Context(), f.Connect(t), approval.Change{Rules: &rules}), `table "acounts": it does not exist`)
+	require.ErrorContains(t, approval.SetPolicy(t.Context(), f.Connect(t), approval.Change{Rules: &approval.RuleSet{Rules: rules}}), `table "acounts": it does not exist`)
 	policy, err := approval.GetPolicy(t.Context(), f.Connect(t))
 	require.NoError(t, err)
 	assert.Len(t, policy.Rules, 2, "a failed change keeps the policy")

@@ -91,7 +91,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		return nil, err
 	}
 	stored, err := current.Store.Submit(ctx, store.Submission{
-		Submitter: current.principal.Name, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
+		Submitter: current.principal.Name, ActsFor: current.principal.ActsFor, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
 		RevertsID: file.RevertsID, ChangeKey: input.ChangeKey, CanCancel: current.principal.HasScope(auth.ScopeCancel), TicketURL: input.TicketURL,

@@ -17,14 +17,26 @@ import (
 
 const policySetDescription = `Change the approval policy. It applies at once to every proposal that has not started to land.
 
-The file of --rules replaces all rules. It has one section per rule, and "*" matches everything:
+The file of --rules replaces all rules, requirements and groups. A rule approves automatically,
+and a requirement asks for more approvers or for one from a group. "*" matches everything:
 
   [[rule]]
   name = "small-refunds"
   principals = ["refund-bot"]
   tables = ["public.accounts", "public.ledger"]
   destinations = ["webhook"]
-  max_rows = 20`
+  max_rows = 20
+
+  [[requirement]]
+  name = "large-ledger-changes"
+  tables = ["public.ledger"]
+  min_rows = 100
+  approvers = 2
+  group = "ledger-owners"
+
+  [[group]]
+  name = "ledger-owners"
+  members = ["grace@example.com", "lin@example.com"]`
 
 func newPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "policy", Short: "Show and change the approval policy, through DATABASE_URL"}
@@ -38,7 +50,7 @@ func newPolicySetCommand() *cobra.Command {
 	var change approval.Change
 	command := &cobra.Command{Use: "set", Short: "Change the approval policy", Long: policySetDescription}
 	mode := command.Flags().String("approval", "", "required or off")
-	rulesPath := command.Flags().String("rules", "", "TOML file of the rules that approve automatically")
+	rulesPath := command.Flags().String("rules", "", "TOML file of the rules, requirements and groups")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		change, err = buildPolicyChange(*mode, *rulesPath)
 		return err
@@ -62,13 +74,10 @@ func buildPolicyChange(mode, rulesPath string) (change approval.Change, err erro
 		return change, newUsageError("expected --approval or --rules")
 	}
 	if rulesPath != "" {
-		var file struct {
-			Rules []approval.Rule `toml:"rule"`
-		}
-		if err := tomlfile.Load(rulesPath, &file); err != nil {
+		change.Rules = &approval.RuleSet{}
+		if err := tomlfile.Load(rulesPath, change.Rules); err != nil {
 			return change, err
 		}
-		change.Rules = &file.Rules
 	}
 	return change, change.Validate()
 }
@@ -80,6 +89,8 @@ func printPolicy(command *cobra.Command, connection *pgx.Conn, _ []string) error
 	}
 	return printResult(command, policy, func(output io.Writer) {
 		switch {
+		case !policy.IsRequired && len(policy.Requirements) > 0:
+			fmt.Fprintln(output, "Approval is off, except for the proposals that a requirement matches.")
 		case !policy.IsRequired:
 			fmt.Fprintln(output, "Approval is off: every proposal can land without one.")
 		case len(policy.Rules) == 0:
@@ -87,16 +98,24 @@ func printPolicy(command *cobra.Command, connection *pgx.Conn, _ []string) error
 		default:
 			fmt.Fprintln(output, "Approval is required, unless one of these rules covers the proposal.")
 		}
-		if len(policy.Rules) == 0 {
-			return
+		writeRuleSet(output, policy.RuleSet)
+	})
+}
+
+func writeRuleSet(output io.Writer, set approval.RuleSet) {
+	report.WriteSection(output, []string{"RULE", "PRINCIPALS", "TABLES", "DESTINATIONS", "MAX ROWS"}, set.Rules, func(rule approval.Rule) []string {
+		return []string{
+			rule.Name, strings.Join(rule.Principals, ", "), strings.Join(rule.Tables, ", "),
+			cmp.Or(strings.Join(rule.Destinations, ", "), "-"), strconv.FormatInt(rule.MaxRows, 10),
 		}
-		rows := [][]string{{"RULE", "PRINCIPALS", "TABLES", "DESTINATIONS", "MAX ROWS"}}
-		for _, rule := range policy.Rules {
-			rows = append(rows, []string{
-				rule.Name, strings.Join(rule.Principals, ", "), strings.Join(rule.Tables, ", "),
-				cmp.Or(strings.Join(rule.Destinations, ", "), "-"), strconv.FormatInt(rule.MaxRows, 10),
-			})
+	})
+	report.WriteSection(output, []string{"REQUIREMENT", "TABLES", "MIN ROWS", "APPROVERS", "GROUP"}, set.Requirements, func(requirement approval.Requirement) []string {
+		return []string{
+			requirement.Name, strings.Join(requirement.Tables, ", "), strconv.FormatInt(requirement.MinRows, 10),
+			strconv.Itoa(requirement.ApproverCount), cmp.Or(requirement.Group, "-"),
 		}
-		report.WriteTable(output, "", rows)
+	})
+	report.WriteSection(output, []string{"GROUP", "MEMBERS"}, set.Groups, func(group approval.Group) []string {
+		return []string{group.Name, strings.Join(group.Members, ", ")}
 	})
 }

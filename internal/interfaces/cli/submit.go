@@ -81,7 +81,7 @@ func newProgressPrinter(output io.Writer) client.ProgressFunc {
 			previous = progress
 			fmt.Fprintf(output, "%6.2fs  %s  %s\n", time.Since(startedAt).Seconds(), report.Escape(proposal.ID), progress)
 			if proposal.LandRequested && proposal.NeedsApproval() {
-				fmt.Fprintf(output, "It lands when another person runs `pgland approve %s`, even if you interrupt this command.\n", report.Escape(proposal.ID))
+				fmt.Fprintf(output, "Reviewers run `pgland approve %s`. It lands once it is approved, even if you interrupt this command.\n", report.Escape(proposal.ID))
 			}
 		}
 	}

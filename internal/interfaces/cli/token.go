@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -28,7 +29,11 @@ func newTokenCreateCommand() *cobra.Command {
 		Short: "Create a token and print it, once",
 		PreRunE: func(_ *cobra.Command, arguments []string) error {
 			request.Principal = arguments[0]
-			return request.Validate()
+			err := request.Validate()
+			if err == nil && request.Kind == auth.KindAgent && request.ActsFor == "" {
+				return newUsageError("--kind agent needs --for PERSON: the person for whom it acts, who cannot approve its proposals")
+			}
+			return err
 		},
 		RunE: connectAndRun(func(command *cobra.Command, connection *pgx.Conn, _ []string) error {
 			token, err := auth.CreateToken(command.Context(), connection, request)
@@ -43,6 +48,7 @@ func newTokenCreateCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&request.Role, "role", "", "database role of the principal's proposals (default: the only proposal role)")
 	command.Flags().StringVar((*string)(&request.Kind), "kind", string(auth.KindPerson), "person or agent")
+	command.Flags().StringVar(&request.ActsFor, "for", "", "the person for whom an agent acts, who cannot approve its proposals (required with --kind agent)")
 	command.Flags().StringSliceVar(&request.Scopes, "scope", nil, "read, submit, land, cancel, approve, resolve, forget (default: all for a person, the first four for an agent)")
 	command.Flags().BoolVar(&request.AllowsOIDC, "oidc", false, "also let PRINCIPAL, an email address, sign in to the web page through OIDC")
 	command.Flags().Var((*duration.Duration)(&request.Lifetime), "expires-in", "lifetime of the token, such as 30d; 0s means no expiry")
@@ -84,10 +90,10 @@ func writeTokens(output io.Writer, tokens ...auth.Token) {
 		}
 		return report.FormatTime(*moment)
 	}
-	rows := [][]string{{"ID", "PRINCIPAL", "KIND", "ROLE", "SCOPES", "OIDC", "CREATED", "EXPIRES", "REVOKED"}}
+	rows := [][]string{{"ID", "PRINCIPAL", "KIND", "ACTS FOR", "ROLE", "SCOPES", "OIDC", "CREATED", "EXPIRES", "REVOKED"}}
 	for _, token := range tokens {
 		rows = append(rows, []string{
-			token.ID, token.Principal, string(token.Kind), token.Role, strings.Join(token.Scopes, ","), strconv.FormatBool(token.AllowsOIDC),
+			token.ID, token.Principal, string(token.Kind), cmp.Or(token.ActsFor, "-"), token.Role, strings.Join(token.Scopes, ","), strconv.FormatBool(token.AllowsOIDC),
 			report.FormatTime(token.CreatedAt), formatOptionalTime(token.ExpiresAt), formatOptionalTime(token.RevokedAt),
 		})
 	}

@@ -127,7 +127,8 @@ func describeNextStep(proposal *model.Proposal) string {
 	case needsLandingRequest(proposal):
 		return "Check that the result is what you intend, then call land_proposal or cancel_proposal."
 	case proposal.NeedsApproval():
-		return "Ask a person to run `pgland approve " + proposal.ID + "`, then call wait_for_proposal. You cannot approve."
+		return "Ask " + proposal.Approval.DescribeMissingApprovers() + " to run `pgland approve " + proposal.ID +
+			"`, then call wait_for_proposal. Neither you nor the person for whom you act can approve."
 	}
 	return "Call wait_for_proposal."
 }

@@ -63,6 +63,9 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 		{"State", string(proposal.State)},
 		{"Submitted", fmt.Sprintf("%s by %s, as role %s", FormatTime(proposal.SubmittedAt), proposal.Submitter, proposal.Role)},
 	}
+	if proposal.ActsFor != "" {
+		fields = append(fields, []string{"Acts for", proposal.ActsFor})
+	}
 	if rehearsal := proposal.Rehearsal; rehearsal != nil {
 		point := rehearsal.BranchPoint
 		fields = append(fields, []string{"Branch", fmt.Sprintf("data as of %s (LSN %s), on %s", FormatTime(point.Time), point.LSN, rehearsal.BranchHost)})

@@ -18,16 +18,27 @@ func listApprovalFields(proposal *model.Proposal) [][]string {
 	switch approval := proposal.Approval; {
 	case approval == nil:
 	case approval.State == model.ApprovalApproved:
-		return [][]string{{"Approved", fmt.Sprintf("%s by %s", FormatTime(approval.ApprovedAt), approval.Approver)}}
+		return [][]string{{"Approved", fmt.Sprintf("%s by %s", FormatTime(approval.ApprovedAt), cmp.Or(strings.Join(approval.Approvers, ", "), approval.Approver))}}
 	case approval.State == model.ApprovalAutomatic:
 		return [][]string{{"Approved", "by rule " + approval.Rule}}
 	case approval.State == model.ApprovalPending && !proposal.Redacted:
-		return [][]string{
-			{"Drift limit", describeDriftLimit(proposal)},
-			{"Review hash", proposal.ReviewHash},
-		}
+		return append(listRequirementFields(approval), []string{"Drift limit", describeDriftLimit(proposal)}, []string{"Review hash", proposal.ReviewHash})
 	}
 	return nil
+}
+
+func listRequirementFields(approval *model.Approval) (fields [][]string) {
+	if len(approval.Approvers) > 0 {
+		fields = append(fields, []string{"Approvers", strings.Join(approval.Approvers, ", ")})
+	}
+	for _, requirement := range approval.UnmetRequirements {
+		text := requirement.Name + " needs " + formatQuantity(int64(requirement.MissingApproverCount), "more approver")
+		if requirement.Group != "" {
+			text += fmt.Sprintf(", including a member of %s (%s)", requirement.Group, strings.Join(requirement.Members, ", "))
+		}
+		fields = append(fields, []string{"Requirement", text})
+	}
+	return fields
 }
 
 func describeDriftLimit(proposal *model.Proposal) string {
@@ -42,7 +53,7 @@ func describeDriftLimit(proposal *model.Proposal) string {
 
 func writeApprovalRequest(output io.Writer, proposal *model.Proposal) {
 	id := Escape(proposal.ID)
-	fmt.Fprintf(output, "NEEDS APPROVAL. Nothing is written yet. Another person approves it with: pgland approve %s\n", id)
+	fmt.Fprintf(output, "NEEDS APPROVAL by %s. Nothing is written yet. To approve it: pgland approve %s\n", Escape(proposal.Approval.DescribeMissingApprovers()), id)
 	if proposal.LandRequested {
 		fmt.Fprintln(output, "It lands as soon as it is approved.")
 	} else {

@@ -31,19 +31,19 @@ func WriteStatus(output io.Writer, status *model.Status) {
 		{"Proposals", strings.Join(openCounts, ", ")},
 		{"Effects", fmt.Sprintf("%s pending, %s in_doubt, %s failed", humanize.Comma(effects.Pending), humanize.Comma(effects.InDoubt), humanize.Comma(effects.Failed))},
 	})
-	writeSection(output, []string{"STANDBY", "LAG"}, quorum.Standbys, func(standby model.StandbyStatus) []string {
+	WriteSection(output, []string{"STANDBY", "LAG"}, quorum.Standbys, func(standby model.StandbyStatus) []string {
 		return []string{standby.Name, formatBytes(float64(standby.LagBytes))}
 	})
-	writeSection(output, []string{"SERVER", "STATE", "HEARTBEAT"}, status.Servers, func(server model.ServerStatus) []string {
+	WriteSection(output, []string{"SERVER", "STATE", "HEARTBEAT"}, status.Servers, func(server model.ServerStatus) []string {
 		return []string{server.Name, chooseText(server.Alive, "alive", "offline"), FormatTime(server.HeartbeatAt)}
 	})
-	writeSection(output, []string{"BRANCH HOST", "STATE", "STORAGE", "BRANCHES", "FREE", "SNAPSHOT"}, status.BranchHosts, func(host model.BranchHost) []string {
+	WriteSection(output, []string{"BRANCH HOST", "STATE", "STORAGE", "BRANCHES", "FREE", "SNAPSHOT"}, status.BranchHosts, func(host model.BranchHost) []string {
 		return []string{
 			host.Name, string(host.State), host.Storage, fmt.Sprintf("%d of %d", host.BranchCount, host.MaxBranchCount),
 			formatBytes(float64(host.FreeBytes)), FormatTime(host.Snapshot.Time), host.Detail,
 		}
 	})
-	writeSection(output, []string{"PROBLEMS"}, status.Problems, func(problem string) []string { return []string{problem} })
+	WriteSection(output, []string{"PROBLEMS"}, status.Problems, func(problem string) []string { return []string{problem} })
 }
 
 func describeNodeAgent(agent model.NodeAgentStatus) string {
@@ -69,8 +69,8 @@ func WriteDeliveries(output io.Writer, deliveries []model.Delivery) {
 	WriteTable(output, "", rows)
 }
 
-// writeSection writes a blank line and a table, unless items is empty.
-func writeSection[Item any](output io.Writer, header []string, items []Item, formatItem func(Item) []string) {
+// WriteSection writes a blank line and a table, unless items is empty.
+func WriteSection[Item any](output io.Writer, header []string, items []Item, formatItem func(Item) []string) {
 	if len(items) == 0 {
 		return
 	}

@@ -219,7 +219,7 @@ func (f *reviewFixture) cancelOwnProposal(id string) {
 
 func (f *reviewFixture) readFencesAndAudit() {
 	rules := []approval.Rule{{Name: "small-credits", Principals: []string{"refund-agent"}, Tables: []string{"accounts"}, MaxRows: 2}}
-	require.NoError(f.t, approval.SetPolicy(f.ctx, f.admin, approval.Change{Rules: &rules}))
+	require.NoError(f.t, approval.SetPolicy(f.ctx, f.admin, approval.Change{Rules: &approval.RuleSet{Rules: rules}}))
 	const automaticCount = 3
 	for index := range automaticCount {
 		source := fmt.Sprintf("-- pgland:title Goodwill credit %d\nUPDATE accounts SET balance = balance + 1 WHERE id = 3;", index)

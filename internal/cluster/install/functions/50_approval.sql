@@ -10,6 +10,18 @@
 -- 3. The policy applies when the landing starts. The rule that allowed a
 --    landing is then stored as an approval, so a later change does not affect it.
 -- 4. Until the landing starts, a person's approval also needs a valid token with which they could have given it.
+-- 5. No rule or setting replaces a requirement that matches the proposal. Each person
+--    counts once, and neither the submitter nor the person for whom it acts counts.
+
+-- Names that differ only in letter case or in Unicode normalization belong to one person.
+CREATE OR REPLACE FUNCTION pgland.fold_name(principal text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF getdatabaseencoding() = 'UTF8' THEN
+    RETURN lower(upper(normalize(principal, NFD) COLLATE pg_c_utf8));
+  END IF;
+  RETURN lower(principal);
+END $$;
 
 -- The counts of a model.Result. kind is an operation, the kind of an object change, or "effects".
 CREATE OR REPLACE FUNCTION pgland.list_result_counts(result jsonb) RETURNS TABLE (target text, kind text, count bigint)
@@ -64,12 +76,35 @@ BEGIN
       AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
 END $$;
 
+-- Adds to a policy's table_names those under which writes to table_oids are now counted.
+CREATE OR REPLACE FUNCTION pgland.add_current_names(table_names text[], table_oids oid[]) RETURNS text[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+BEGIN
+  RETURN table_names || ARRAY(
+    SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = ANY (ARRAY(SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid) FROM unnest(table_oids) table_oid)));
+END $$;
+
+-- The requirements that match what the proposal's landing may write. With "drift max N", that is N rows per operation in any table.
+CREATE OR REPLACE FUNCTION pgland.list_matching_requirements(proposal text) RETURNS SETOF pgland.approval_requirements
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+  RETURN QUERY SELECT r.* FROM pgland.approval_requirements r, pgland.proposals p, pgland.add_current_names(r.tables, r.table_oids) table_names
+  WHERE p.id = proposal AND p.series_id IS NULL AND CASE
+    WHEN '*' = ANY (r.tables) AND (r.min_rows = 0 OR p.drift_max_count > 0) THEN true
+    WHEN p.drift_max_count > 0 THEN 3 * p.drift_max_count::numeric * cardinality(r.tables) >= r.min_rows
+    ELSE (SELECT sum(floor(count * (100 + p.drift_percent::numeric) / 100)) >= r.min_rows FROM pgland.list_rehearsed_counts(proposal)
+          WHERE kind <> 'effects' AND table_names && ARRAY[target, '*']) END;
+END $$;
+
 -- Returns the stored approvals that count. A token that was created after an approval does not revive it.
 CREATE OR REPLACE FUNCTION pgland.list_valid_approvals(proposal text) RETURNS SETOF pgland.approvals
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN QUERY SELECT * FROM pgland.approvals
   WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
+    AND NOT EXISTS (SELECT FROM pgland.proposals WHERE id = proposal
+                      AND pgland.fold_name(approver) IN (pgland.fold_name(submitter), pgland.fold_name(acts_for)))
     AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
       SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
         AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
@@ -86,12 +121,33 @@ BEGIN
   END IF;
 END $$;
 
+-- The result is an array of model.UnmetRequirement, or NULL if there is none.
+CREATE OR REPLACE FUNCTION pgland.list_unmet_requirements(proposal text) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  approvers text[] := ARRAY(SELECT DISTINCT pgland.fold_name(approver) FROM pgland.list_valid_approvals(proposal) WHERE approver IS NOT NULL);
+BEGIN
+  RETURN (
+    SELECT jsonb_agg(jsonb_build_object(
+      'name', r.name, 'missing_approver_count', greatest(approver_count - cardinality(approvers), 1), 'group', g.name, 'members', g.members) ORDER BY r.name)
+    FROM pgland.list_matching_requirements(proposal) r LEFT JOIN pgland.approval_groups g
+      ON g.name = group_name AND NOT approvers && ARRAY(SELECT pgland.fold_name(unnest(members)))
+    WHERE cardinality(approvers) < approver_count OR g.name IS NOT NULL);
+END $$;
+
 -- Decides whether the proposal may start to land now. The result is a model.Approval.
 CREATE OR REPLACE FUNCTION pgland.get_approval(proposal text) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   stored pgland.approvals := pgland.find_stored_approval(proposal);
+  unmet jsonb;
 BEGIN
+  IF EXISTS (SELECT FROM pgland.approval_requirements) THEN
+    unmet := pgland.list_unmet_requirements(proposal);
+  END IF;
+  IF unmet IS NOT NULL THEN
+    RETURN jsonb_build_object('state', 'pending', 'unmet_requirements', unmet, 'approvers', pgland.list_approvers(proposal));
+  END IF;
   IF stored.proposal_id IS NULL THEN
     -- A part exists only if its series was allowed to start.
     IF EXISTS (SELECT FROM pgland.approval_policy WHERE NOT is_required)
@@ -103,10 +159,18 @@ BEGIN
   RETURN pgland.describe_approval(stored);
 END $$;
 
+CREATE OR REPLACE FUNCTION pgland.list_approvers(proposal text) RETURNS text[]
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN ARRAY(SELECT min(approver) FROM pgland.list_valid_approvals(proposal) WHERE approver IS NOT NULL
+               GROUP BY pgland.fold_name(approver) ORDER BY min(approved_at));
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland.describe_approval(approval pgland.approvals) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object(
   'state', CASE WHEN approval.approver IS NOT NULL THEN 'approved' WHEN approval.rule_name IS NOT NULL THEN 'automatic' ELSE 'pending' END,
-  'approver', approval.approver, 'rule', approval.rule_name, 'approved_at', approval.approved_at);
+  'approver', approval.approver, 'rule', approval.rule_name, 'approved_at', approval.approved_at,
+  'approvers', CASE WHEN approval.approver IS NOT NULL THEN pgland.list_approvers(approval.proposal_id) END);
 
 -- False while a proposal's predecessor has no confirmed landing, or its series is paused.
 CREATE OR REPLACE FUNCTION pgland.is_unblocked(predecessor text, series text) RETURNS boolean LANGUAGE sql STABLE
@@ -142,10 +206,10 @@ BEGIN
   IF pgland.get_approval(NEW.id) ->> 'state' = 'pending' THEN
     RAISE 'proposal % cannot enter the state % without an approval', NEW.id, NEW.state USING ERRCODE = 'insufficient_privilege';
   END IF;
-  RETURN NULL;
+  RETURN NEW;
 END $$;
 
--- The condition is false inside a fence, where the old state is sealing or landing.
-CREATE TRIGGER require_approval AFTER UPDATE OF state ON pgland.proposals FOR EACH ROW
+-- The function sees the old state, in which approvals can lapse. The condition is false inside a fence, where that is sealing or landing.
+CREATE TRIGGER require_approval BEFORE UPDATE OF state ON pgland.proposals FOR EACH ROW
   WHEN (OLD.state NOT IN ('sealing', 'landing') AND NEW.state IN ('sealing', 'landing', 'landed'))
   EXECUTE FUNCTION pgland.require_approval();

@@ -25,7 +25,7 @@ BEGIN
     actor := NEW.submitter;
     proposal := NEW.id;
     details := jsonb_build_object(
-      'title', NEW.title, 'role', NEW.role_name, 'intent_hash', NEW.source_hash);
+      'title', NEW.title, 'role', NEW.role_name, 'intent_hash', NEW.source_hash, 'acts_for', NEW.acts_for);
   WHEN 'revision_added' THEN
     actor := NEW.submitter;
     proposal := NEW.id;
@@ -58,12 +58,13 @@ BEGIN
     actor := (SELECT principal FROM pgland.tokens WHERE id = NEW.token_id);
     details := jsonb_build_object('token_id', NEW.token_id, 'method', NEW.method);
   WHEN 'token_created', 'token_revoked' THEN
-    details := jsonb_build_object('token_id', NEW.id, 'principal', NEW.principal, 'kind', NEW.kind, 'role', NEW.role_name, 'scopes', NEW.scopes);
+    details := jsonb_build_object(
+      'token_id', NEW.id, 'principal', NEW.principal, 'kind', NEW.kind, 'role', NEW.role_name, 'scopes', NEW.scopes, 'acts_for', NEW.acts_for);
   WHEN 'policy_changed' THEN
     details := jsonb_build_object('approval_required', coalesce(NEW.is_required, true));
-  WHEN 'rule_saved' THEN
-    details := to_jsonb(NEW);
-  WHEN 'rule_removed' THEN
+  WHEN 'rule_saved', 'requirement_saved', 'group_saved' THEN
+    details := to_jsonb(NEW) - 'table_oids';
+  WHEN 'rule_removed', 'requirement_removed', 'group_removed' THEN
     details := jsonb_build_object('name', OLD.name);
   WHEN 'declaration_saved', 'declaration_expired', 'declaration_removed' THEN
     details := jsonb_build_object('kind', coalesce(NEW.kind, OLD.kind), 'object', coalesce(NEW.object_name, OLD.object_name));
@@ -114,6 +115,14 @@ CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.approval_rules FOR 
   EXECUTE FUNCTION pgland.append_audit_event('rule_saved');
 CREATE TRIGGER audit_delete AFTER DELETE ON pgland.approval_rules FOR EACH ROW
   EXECUTE FUNCTION pgland.append_audit_event('rule_removed');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.approval_requirements FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('requirement_saved');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.approval_requirements FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('requirement_removed');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.approval_groups FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('group_saved');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.approval_groups FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('group_removed');
 CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.declarations FOR EACH ROW
   WHEN (NEW.object_oid IS NOT NULL) EXECUTE FUNCTION pgland.append_audit_event('declaration_saved');
 CREATE TRIGGER audit_expiry AFTER UPDATE ON pgland.declarations FOR EACH ROW

@@ -68,6 +68,7 @@ export function createActions(proposal, identity) {
     ];
   }
   const isPending = needsApproval(proposal);
+  const isLastApprover = (proposal.approval?.unmet_requirements ?? []).every(({ missing_approver_count: count, members }) => count === 1 && (!members || includesPerson(members, identity)));
   const summary = summarizeResult(proposal);
   const delay = describeDelay(proposal);
   const refusalScope = describeRefusalScope(proposal);
@@ -85,21 +86,27 @@ export function createActions(proposal, identity) {
       title: "Land this proposal?",
       text: delay ? `${summary} ${delay}` : `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
     }),
-    isPending && !isSubmitter(proposal, identity) && createButton("approve", proposal.land_requested ? "Approve and land" : "Approve", "primary", {
+    isPending && !findApprovalObstacle(proposal, identity) && createButton("approve", proposal.land_requested && isLastApprover && !delay ? "Approve and land" : "Approve", "primary", {
       title: "Approve this proposal?",
-      text: `${summary} ${delay ?? (proposal.land_requested ? "Its landing is requested, and starts now." : "It lands when that is requested, which may be at once.")}`,
+      text: `${summary} ${isLastApprover ? "" : "It needs a further approval after yours. "}${delay ?? (proposal.land_requested ? `Its landing is requested, and starts ${isLastApprover ? "now" : "then"}.` : "It lands when that is requested, which may be at once.")}`,
     }, { review_hash: proposal.review_hash }),
   ];
 }
 
+function includesPerson(names, identity) {
+  return names.some((name) => name?.toLowerCase() === identity.principal.toLowerCase());
+}
+
 function isSubmitter(proposal, identity) {
-  return proposal.submitter.toLowerCase() === identity.principal.toLowerCase();
+  return includesPerson([proposal.submitter], identity);
 }
 
 // findApprovalObstacle says why identity cannot approve proposal, or returns undefined.
 export function findApprovalObstacle(proposal, identity) {
   return [
     [isSubmitter(proposal, identity), "you submitted it"],
+    [includesPerson([proposal.acts_for], identity), "its submitter acts for you"],
+    [includesPerson(proposal.approval?.approvers ?? [], identity), "you have already approved it"],
     [!identity.scopes.includes("approve"), "your token lacks the scope approve"],
     [proposal.redacted, `your role is not a member of ${proposal.role}`],
   ].find(([applies]) => applies)?.[1];

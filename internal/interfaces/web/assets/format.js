@@ -74,7 +74,7 @@ export function createStateBadge(proposal) {
 
 // describeApproval returns who approved a proposal, or undefined.
 export function describeApproval({ approval }) {
-  return { approved: `approved by ${approval?.approver}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
+  return { approved: `approved by ${approval?.approvers?.join(", ") ?? approval?.approver}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
 }
 
 // The promised limit on a customer's wait for a landing.

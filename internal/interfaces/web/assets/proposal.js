@@ -5,7 +5,7 @@ import { callAPI, poll } from "./api.js";
 import { createDependenciesBanner, describeDelay, loadPredecessor } from "./dependencies.js";
 import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
-import { createStateBadge, createTime, describeApproval, formatDuration, formatHint, formatKeys, formatName, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
+import { createStateBadge, createTime, describeApproval, formatDuration, formatHint, formatKeys, formatName, formatQuantity, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createDuplicatesBanner, listReferenceFacts, loadDiffCard } from "./revisions.js";
 import { createSeriesBanner, createSeriesCard, describeRefusedWrites, describeSeriesProgress } from "./series.js";
@@ -16,6 +16,10 @@ const longPollMilliseconds = 5000;
 const minPollIntervalMilliseconds = 100;
 const deliveryIntervalMilliseconds = 2000;
 const deliveryLimit = 20;
+
+function describeRequirement({ name, missing_approver_count: count, group, members }) {
+  return `The requirement ${name} needs ${formatQuantity(count, "more approver")}${group ? `, including a member of ${group} (${members.join(", ")})` : ""}.`;
+}
 
 function createOutcome(proposal, identity, events) {
   const { verdict } = proposal;
@@ -34,9 +38,13 @@ function createOutcome(proposal, identity, events) {
   }
   if (needsApproval(proposal)) {
     const obstacle = findApprovalObstacle(proposal, identity);
+    const { approvers = [], unmet_requirements: requirements = [] } = proposal.approval;
+    const lapsedApprover = events.find(({ action, actor }) => action === "approved" && !approvers.some((name) => name.toLowerCase() === actor.toLowerCase()))?.actor;
     return createBanner("warning", `Waiting for ${obstacle ? "approval by another person" : "your approval"}. Nothing is written yet.`,
       `${summarizeResult(proposal)} ${describeDelay(proposal) ?? (proposal.land_requested ? "It lands as soon as it is approved." : "")}`,
-      findActor("approved") && `The approval by ${findActor("approved")} no longer counts, because their token has expired, was revoked or has lost access.`,
+      approvers.length > 0 && `Approved so far by ${approvers.join(", ")}.`,
+      ...requirements.map(describeRequirement),
+      lapsedApprover && `The approval by ${lapsedApprover} no longer counts, because their token has expired, was revoked or has lost access.`,
       obstacle && `You cannot approve it, because ${obstacle}.`);
   }
   if (proposal.state === "rehearsed" && !proposal.land_requested) {
@@ -69,6 +77,7 @@ function createFactsCard(proposal) {
   const { rehearsal } = proposal;
   const facts = [
     ["Submitter", proposal.submitter],
+    ["Acts for", proposal.acts_for],
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
