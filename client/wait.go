@@ -14,6 +14,9 @@ import (
 // It is short because a stopped server is noticed only after the poll has ended.
 const pollDuration = time.Second
 
+// landWaitDuration is how long a landing request waits for the verdict. A slower landing reports its progress from then on.
+const landWaitDuration = 250 * time.Millisecond
+
 // ProgressFunc receives each new version of a proposal during a wait. It may be nil.
 type ProgressFunc func(proposal *model.Proposal)
 
@@ -41,7 +44,9 @@ func (c *Client) Run(ctx context.Context, submission Submission, onProgress Prog
 // Land requests the landing of a proposal and waits for its verdict. If the
 // proposal already has one, Land returns it.
 func (c *Client) Land(ctx context.Context, id string, onProgress ProgressFunc) (*model.Proposal, error) {
-	proposal, err := c.RequestLanding(ctx, id)
+	proposal, err := c.callProposal(ctx, id, request{
+		method: http.MethodPost, path: "/land", query: url.Values{"wait_ms": {strconv.FormatInt(landWaitDuration.Milliseconds(), 10)}}, pollDuration: landWaitDuration,
+	})
 	if err != nil {
 		return nil, err
 	}

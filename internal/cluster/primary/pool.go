@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -146,7 +147,7 @@ func (p *Pool) waitForEpoch(ctx context.Context) (*epoch, error) {
 	for {
 		current, probed, err := p.getEpoch()
 		if !errors.Is(err, ErrNoPrimary) {
-			return current, err
+			return current, cmp.Or(err, verifyPin(ctx, current))
 		}
 		if timeout == nil {
 			timeout = time.After(primaryWaitTimeout)

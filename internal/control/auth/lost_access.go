@@ -58,7 +58,8 @@ func describeLostAccess(role, object string) string {
 // listDetails returns the texts of proposal, apart from its refusal, that can include an error of PostgreSQL.
 func listDetails(proposal *model.Proposal) (details []*string) {
 	for index, attempt := range proposal.Attempts {
-		if attempt.Detail != "" {
+		hasFixedText := attempt.Outcome == "committed" || attempt.Stage == model.StageSeal && attempt.Outcome == "conflict"
+		if attempt.Detail != "" && !hasFixedText {
 			details = append(details, &proposal.Attempts[index].Detail)
 		}
 	}

@@ -3,8 +3,6 @@ package auth
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
@@ -14,24 +12,23 @@ import (
 // proposal's role cannot now read in full. An execution reports only what the role
 // can read then, so this applies later revocations and row security to the history.
 func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
+	var tables []stageTable
+	var removals [][]func()
 	for _, stage := range []model.Stage{model.StageRehearsal, model.StageLanding} {
-		removals := listRemovals(proposal, stage)
-		if len(removals) == 0 {
-			continue
+		for name, functions := range listRemovals(proposal, stage) {
+			tables = append(tables, stageTable{stage, name})
+			removals = append(removals, functions)
 		}
-		readableNames, err := ListReadableTables(ctx, database, proposal, stage, slices.Collect(maps.Keys(removals)))
-		if err != nil {
-			return err
-		}
-		for name, functions := range removals {
-			if !slices.Contains(readableNames, name) {
-				for _, removeValues := range functions {
-					removeValues()
-				}
+	}
+	areReadable, err := checkTableAccess(ctx, database, proposal, tables)
+	for index, isReadable := range areReadable {
+		if !isReadable {
+			for _, removeValues := range removals[index] {
+				removeValues()
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 func describeHiddenDetails(role, table string) string {
@@ -84,16 +81,39 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 // ListReadableTables returns those of the qualified names of which the proposal's role can now read every
 // row and column. It omits a name that meant another table in a rehearsal: in the last one for StageLanding, and otherwise in any.
 func ListReadableTables(ctx context.Context, database catalog.Querier, proposal *model.Proposal, stage model.Stage, names []string) (readableNames []string, err error) {
-	err = database.QueryRow(ctx, `
-		SELECT array_agg(name) FROM unnest((SELECT $1::text[])) name, pgland.find_table_oid(name) table_oid
-		WHERE (SELECT pgland.can_role_read_table(r.oid, table_oid) FROM pg_catalog.pg_roles r WHERE r.rolname = $2 AND table_oid IS NOT NULL)
-		  AND NOT EXISTS (
-		    SELECT FROM pgland.rehearsals WHERE proposal_id = $3 AND report -> 'table_oids' ? name
-		      AND (NOT $4 OR number = (SELECT max(number) FROM pgland.rehearsals WHERE proposal_id = $3))
-		      AND (report -> 'table_oids' ->> name)::oid IS DISTINCT FROM table_oid AND report ->> 'database_identity' = pgland.get_database_identity())`,
-		names, proposal.Role, proposal.ID, stage == model.StageLanding).Scan(&readableNames)
+	var tables []stageTable
+	for _, name := range names {
+		tables = append(tables, stageTable{stage, name})
+	}
+	areReadable, err := checkTableAccess(ctx, database, proposal, tables)
+	for index, isReadable := range areReadable {
+		if isReadable {
+			readableNames = append(readableNames, names[index])
+		}
+	}
+	return readableNames, err
+}
+
+// stageTable is the qualified name of a table in the values of one stage.
+type stageTable struct {
+	stage model.Stage
+	name  string
+}
+
+// checkTableAccess returns for each of tables whether [ListReadableTables] includes it.
+func checkTableAccess(ctx context.Context, database catalog.Querier, proposal *model.Proposal, tables []stageTable) (areReadable []bool, err error) {
+	if len(tables) == 0 {
+		return nil, nil
+	}
+	var names []string
+	var areLanded []bool
+	for _, table := range tables {
+		names = append(names, table.name)
+		areLanded = append(areLanded, table.stage == model.StageLanding)
+	}
+	err = database.QueryRow(ctx, `SELECT pgland.check_table_access($1, $2, $3, $4)`, proposal.ID, proposal.Role, names, areLanded).Scan(&areReadable)
 	if err != nil {
 		return nil, fmt.Errorf("check the privileges on sampled tables: %w", err)
 	}
-	return readableNames, nil
+	return areReadable, nil
 }

@@ -20,7 +20,7 @@ const restoredFlagsKey = "pgland.restored_flags"
 
 // sendDurableWrite is sendWrite that also proves the write durable. Workers may
 // act on the signals before that, because whatever they write comes later in
-// the log.
+// the log. Later reads are as current as after [Store.ConfirmMajority].
 func (s *Store) sendDurableWrite(ctx context.Context, batch *pgx.Batch, signals ...string) error {
 	connection, err := s.pool.Acquire(ctx)
 	if err != nil {
@@ -30,7 +30,10 @@ func (s *Store) sendDurableWrite(ctx context.Context, batch *pgx.Batch, signals 
 	if err := s.sendWrite(ctx, connection, batch, signals...); err != nil {
 		return err
 	}
-	return s.pool.Confirm(ctx, connection.Conn())
+	if err := s.pool.Confirm(ctx, connection.Conn()); err != nil {
+		return err
+	}
+	return s.restoreConfirmedFlags(ctx, connection.Conn())
 }
 
 // Confirm proves a proposal's verdict and rehearsals durable, and makes them
@@ -84,6 +87,7 @@ func (s *Store) confirmOnConnection(ctx context.Context, connection *pgx.Conn, e
 	var verdictIDs, rehearsalIDs []string
 	var rehearsalNumbers []int
 	listing := &pgx.Batch{}
+	listing.Queue(genericPlansSQL)
 	listing.Queue(`
 		SELECT ARRAY(SELECT proposal_id FROM pgland.verdicts WHERE NOT confirmed AND `+verdictCondition+`),
 		       array_agg(proposal_id), array_agg(number)
@@ -103,7 +107,7 @@ func (s *Store) confirmOnConnection(ctx context.Context, connection *pgx.Conn, e
 
 	// Locking the proposals first, in order, keeps concurrent calls from deadlocking.
 	ids := slices.Concat(verdictIDs, rehearsalIDs)
-	batch := newWrite()
+	batch := newKeyedWrite()
 	batch.Queue(`UPDATE pgland.proposals SET version = version + 1, landed_lsn = CASE state WHEN 'landed' THEN pg_current_wal_insert_lsn() END
 		WHERE id = ANY (ARRAY(SELECT id FROM pgland.proposals WHERE id = ANY ($1) ORDER BY id FOR NO KEY UPDATE))`, ids)
 	var outcomes []string
@@ -113,7 +117,11 @@ func (s *Store) confirmOnConnection(ctx context.Context, connection *pgx.Conn, e
 		batch.Queue(`UPDATE pgland.rehearsals SET confirmed = true
 			WHERE NOT confirmed AND (proposal_id, number) IN (SELECT * FROM unnest($1::text[], $2::int[]))`, rehearsalIDs, rehearsalNumbers)
 	}
-	err := s.sendWrite(ctx, connection, batch, ids...)
+	signals := slices.Clone(ids)
+	for _, id := range verdictIDs {
+		signals = append(signals, formatVerdictSignal(id))
+	}
+	err := s.sendWrite(ctx, connection, batch, signals...)
 	if err == nil && s.OnVerdict != nil {
 		for _, outcome := range outcomes {
 			s.OnVerdict(outcome)

@@ -127,7 +127,7 @@ func (s *Store) ClearOldestRunningXID(ctx context.Context, proposalID string) er
 // ClaimLandings leases to the leader up to limit proposals that are to be
 // landed, each submitter's oldest request first, whoever holds them.
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {
-	batch := newWrite()
+	batch := newKeyedWrite()
 	batch.Queue(`SELECT pgland.advance_successors($1)`, LandingTimeout)
 	isClaimable := `state IN ('sealing', 'landing') AND ` + formatIsolation(`('sealing', 'landing')`)
 	return s.claim(ctx, batch, `

@@ -24,7 +24,7 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 		batch.Queue(`UPDATE pgland.paused_proposals SET principal = $2 WHERE proposal_id = $1`, id, principal)
 		batch.Queue(`DELETE FROM pgland.paused_proposals WHERE proposal_id = $1`, id)
 	}
-	queueSignals(batch, SignalLandingWork, id)
+	s.queueSignals(batch, SignalLandingWork, id)
 	if err := s.pool.ConfirmAwaitedWrite(ctx, batch); err != nil {
 		return model.Proposal{}, fmt.Errorf("store the request to pause or resume: %w", err)
 	}

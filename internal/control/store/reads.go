@@ -123,7 +123,9 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 	}
 	var details encryptedDetails
 	var landedRange string
-	err = row.scanProposal(cipher, s.pool.QueryRow(ctx, `
+	batch := &pgx.Batch{}
+	batch.Queue(genericPlansSQL)
+	batch.Queue(`
 		SELECT `+summaryColumns+`, p.drift_max_count, v.confirmed IS TRUE AND v.retained_since IS NULL,
 		  (SELECT array_agg(id ORDER BY sequence_number) FROM pgland.proposals
 		   WHERE after_id = p.id AND series_id IS NULL AND coalesce(after_id, series_id) IS NOT NULL AND state IN ('queued', 'rehearsing', 'rehearsed')),
@@ -135,10 +137,13 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		    'decided_at', v.decided_at, 'executed_at', v.executed_at,
 		    'transaction_id', v.transaction_id::text::numeric, 'fence_ms', v.fence_milliseconds) END,
 		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, ''), `+duplicatesColumn+`
-		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id),
-		&row.DriftMaxCount, &row.ValuesRemoved, &row.SuccessorIDs,
-		&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
-		&landedRange, &row.Duplicates)
+		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id,
+	).QueryRow(func(found pgx.Row) error {
+		return row.scanProposal(cipher, found, &row.DriftMaxCount, &row.ValuesRemoved, &row.SuccessorIDs,
+			&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
+			&landedRange, &row.Duplicates)
+	})
+	err = s.pool.SendBatch(ctx, batch).Close()
 	if errors.Is(err, pgx.ErrNoRows) {
 		return proposalRow{}, ErrNotFound
 	}

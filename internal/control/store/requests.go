@@ -122,23 +122,6 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	return s.GetProposal(ctx, id)
 }
 
-// RequestLanding durably asks for a proposal to land, now or after its rehearsal
-// and approval. It changes nothing if that was asked before or there is a verdict.
-func (s *Store) RequestLanding(ctx context.Context, id, principal string) (model.Proposal, error) {
-	if !isValidID(id) {
-		return model.Proposal{}, ErrNotFound
-	}
-	batch := newWrite()
-	batch.Queue(`
-		UPDATE pgland.proposals SET land_requested_by = $2, land_requested_at = now(), version = version + 1
-		WHERE id = $1 AND land_requested_by IS NULL AND state IN `+openStates, id, principal)
-	queueLandingStart(batch, id)
-	if err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id); err != nil {
-		return model.Proposal{}, fmt.Errorf("store the landing request: %w", err)
-	}
-	return s.GetProposal(ctx, id)
-}
-
 // Cancel refuses an open proposal. It changes nothing if there is a verdict.
 func (s *Store) Cancel(ctx context.Context, id, principal string) (model.Proposal, error) {
 	return s.refuseOnRequest(ctx, id, principal, &model.Refusal{Reason: model.ReasonCancelled, Message: "cancelled by " + principal})

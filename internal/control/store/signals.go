@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// SignalLandingWork means that a proposal was rehearsed or is to be landed.
 	SignalLandingWork = ":land"
 )
+
+// formatVerdictSignal returns the name of the signal that follows the confirmation of a proposal's verdict.
+func formatVerdictSignal(proposalID string) string { return proposalID + ":verdict" }
 
 const (
 	notificationChannel = "pgland"
@@ -48,7 +52,10 @@ func (s *Store) receiveSignals(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.signals.send(notification.Payload)
+		name, senderID, _ := strings.Cut(notification.Payload, " ")
+		if senderID != s.senderID {
+			s.signals.send(name)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 
@@ -52,13 +53,15 @@ type Store struct {
 	pool       *primary.Pool
 	logger     *slog.Logger
 	signals    signalHub
+	// senderID follows the name in each notification, so that this Store delivers its own signals only once.
+	senderID string
 	// confirmationSlots admits maxConcurrentConfirmations calls of confirmRecords.
 	confirmationSlots *semaphore.Weighted
 }
 
 // New returns a Store. Until Run is called, waits fall back on polling.
 func New(pool *primary.Pool, logger *slog.Logger) *Store {
-	return &Store{pool: pool, logger: logger, confirmationSlots: semaphore.NewWeighted(maxConcurrentConfirmations)}
+	return &Store{pool: pool, logger: logger, senderID: rand.Text(), confirmationSlots: semaphore.NewWeighted(maxConcurrentConfirmations)}
 }
 
 type batchSender interface {
@@ -72,15 +75,25 @@ func newWrite() *pgx.Batch {
 	return batch
 }
 
-func queueSignals(batch *pgx.Batch, signals ...string) {
+// genericPlansSQL precedes statements that find their rows by key. Planning those takes longer than executing them.
+const genericPlansSQL = `SELECT set_config('plan_cache_mode', 'force_generic_plan', true)`
+
+// newKeyedWrite is newWrite with genericPlansSQL.
+func newKeyedWrite() *pgx.Batch {
+	batch := newWrite()
+	batch.Queue(genericPlansSQL)
+	return batch
+}
+
+func (s *Store) queueSignals(batch *pgx.Batch, signals ...string) {
 	if len(signals) > 0 {
-		batch.Queue(`SELECT pg_notify($1, signal) FROM unnest($2::text[]) signal`, notificationChannel, signals)
+		batch.Queue(`SELECT pg_notify($1, signal || ' ' || $3) FROM unnest($2::text[]) signal`, notificationChannel, signals, s.senderID)
 	}
 }
 
 // sendWrite commits batch and sends the named signals to every server.
 func (s *Store) sendWrite(ctx context.Context, sender batchSender, batch *pgx.Batch, signals ...string) error {
-	queueSignals(batch, signals...)
+	s.queueSignals(batch, signals...)
 	if err := sender.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}

@@ -8,11 +8,13 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/control/auth"
 	"github.com/pgland/pgland/model"
 )
@@ -30,6 +32,10 @@ const shownPrincipalHeader = "Pgland-Principal"
 type call struct {
 	*Backend
 	principal *auth.Principal
+	// authorizingPrimary is set if authorizeLanding has replaced the confirmation by a majority.
+	authorizingPrimary *primary.Pin
+	// releaseWriteSlot is idempotent. It is nil for a GET.
+	releaseWriteSlot func()
 	// err is the request's failure before its conversion to a response.
 	err error
 }
@@ -82,11 +88,12 @@ func addRawOperation[Input, Output any](a *API, operation huma.Operation, handle
 		defer cancel()
 		current, _ := ctx.Value(callKey{}).(*call)
 		if operation.Method != http.MethodGet {
-			if a.writeSlots.Acquire(ctx, 1) != nil {
+			if !a.acquireWriteSlot(ctx) {
 				current.err = newProblem(model.ErrorUnavailable, "earlier requests are still waiting for the database").setHint(quorumHint)
 				return nil, current.err
 			}
-			defer a.writeSlots.Release(1)
+			current.releaseWriteSlot = sync.OnceFunc(func() { a.writeSlots.Release(1) })
+			defer current.releaseWriteSlot()
 		}
 		var response *Output
 		response, current.err = handle(ctx, current, input)
@@ -95,6 +102,13 @@ func addRawOperation[Input, Output any](a *API, operation huma.Operation, handle
 		}
 		return response, nil
 	})
+}
+
+// acquireWriteSlot returns false after Config.DatabaseTimeout, or at the end of ctx.
+func (a *API) acquireWriteSlot(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, a.options.Config.DatabaseTimeout.Duration())
+	defer cancel()
+	return a.writeSlots.Acquire(ctx, 1) == nil
 }
 
 // serveCall authenticates a request before its input is read, and records its outcome.
@@ -127,21 +141,33 @@ func (a *API) authenticateCall(ctx huma.Context, current *call) (err error) {
 	}
 	lookupContext, cancel := context.WithTimeout(ctx.Context(), a.options.Config.DatabaseTimeout.Duration())
 	defer cancel()
+	identifyPrincipal := func(lookupContext context.Context) (err error) {
+		if current.principal, err = authenticate(lookupContext, current.Pool, strings.TrimSpace(token)); err != nil {
+			return err
+		}
+		return current.verifyShownPrincipal(ctx.Header(shownPrincipalHeader))
+	}
+	if ctx.Operation().OperationID == landOperationID && current.authorizeLanding(lookupContext, ctx.Param("id"), identifyPrincipal) {
+		return nil
+	}
 	// A former primary lacks later verdicts and revocations. The status must explain a missing majority.
 	if ctx.Operation().OperationID != statusOperationID {
 		if err := current.Store.ConfirmMajority(lookupContext); err != nil {
 			return err
 		}
 	}
-	if current.principal, err = authenticate(lookupContext, current.Pool, strings.TrimSpace(token)); err != nil {
+	if err := identifyPrincipal(lookupContext); err != nil {
 		return err
 	}
-	if shown := ctx.Header(shownPrincipalHeader); shown != "" {
-		if name, _ := url.PathUnescape(shown); name != current.principal.Name {
-			return newProblem(model.ErrorUnauthenticated, "this browser has signed in as another person since the page was loaded")
-		}
-	}
 	return current.checkScope(getScope(ctx.Operation()))
+}
+
+// verifyShownPrincipal takes the value of shownPrincipalHeader, which may be empty.
+func (c *call) verifyShownPrincipal(escapedName string) error {
+	if name, _ := url.PathUnescape(escapedName); escapedName != "" && name != c.principal.Name {
+		return newProblem(model.ErrorUnauthenticated, "this browser has signed in as another person since the page was loaded")
+	}
+	return nil
 }
 
 func (a *API) recordCall(ctx huma.Context, current *call, status int, elapsed time.Duration) {

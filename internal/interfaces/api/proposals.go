@@ -54,10 +54,10 @@ func (a *API) addProposalOperations() {
 		OperationID: "get-proposal", Method: http.MethodGet, Path: "/v1/proposals/{id}", Summary: "Get a proposal, or wait for it to change",
 	}, a.getProposal)
 	addOperation(a, huma.Operation{
-		OperationID: "land-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/land", Summary: "Request the landing of a proposal",
-		Description: "Does not wait for the verdict. A proposal that has one is returned unchanged.",
+		OperationID: landOperationID, Method: http.MethodPost, Path: "/v1/proposals/{id}/land", Summary: "Request the landing of a proposal",
+		Description: "Waits for the verdict only with wait_ms. A proposal that has one is returned unchanged.",
 		Metadata:    requireScope(auth.ScopeLand),
-	}, landProposal)
+	}, a.landProposal)
 	addOperation(a, huma.Operation{
 		OperationID: "cancel-proposal", Method: http.MethodPost, Path: "/v1/proposals/{id}/cancel", Summary: "Cancel a proposal",
 		Description: "Returns the proposal with its verdict, which is another one if that came first.",
@@ -108,14 +108,6 @@ func (a *API) waitForProposal(ctx context.Context, current *call, input *getProp
 		err = newShutdownProblem()
 	}
 	return current.filterProposal(ctx, changed, err)
-}
-
-func landProposal(ctx context.Context, current *call, input *proposalInput) (*model.Proposal, error) {
-	if err := current.checkAccess(ctx, input.ID); err != nil {
-		return nil, err
-	}
-	stored, err := current.Store.RequestLanding(ctx, input.ID, current.principal.Name)
-	return current.filterProposal(ctx, stored, err)
 }
 
 func cancelProposal(ctx context.Context, current *call, input *proposalInput) (*model.Proposal, error) {

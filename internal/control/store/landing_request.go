@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/model"
+)
+
+// LandingRequest is a durable request to land a proposal.
+type LandingRequest struct {
+	store      *Store
+	proposalID string
+	// hasStarted is false if the proposal has a verdict, or waits for its rehearsal, an approval or a predecessor.
+	hasStarted  bool
+	decided     <-chan struct{}
+	unsubscribe func()
+}
+
+// RequestLanding is SaveLandingRequest that returns the proposal without waiting for its verdict.
+func (s *Store) RequestLanding(ctx context.Context, id, principal string) (model.Proposal, error) {
+	request, err := s.SaveLandingRequest(ctx, id, principal)
+	if err != nil {
+		return model.Proposal{}, err
+	}
+	request.Close()
+	return s.GetProposal(ctx, id)
+}
+
+// SaveLandingRequest durably asks for a proposal to land, now or after its rehearsal and approval. It
+// changes nothing if that was asked before or there is a verdict. The caller closes the result.
+func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string) (*LandingRequest, error) {
+	if !isValidID(id) {
+		return nil, ErrNotFound
+	}
+	request := &LandingRequest{store: s, proposalID: id}
+	request.decided, request.unsubscribe = s.Subscribe(formatVerdictSignal(id))
+	batch := newKeyedWrite()
+	batch.Queue(`
+		UPDATE pgland.proposals SET land_requested_by = $2, land_requested_at = now(), version = version + 1
+		WHERE id = $1 AND land_requested_by IS NULL AND state IN `+openStates, id, principal)
+	queueLandingStart(batch, id)
+	batch.Queue(`SELECT coalesce((SELECT state IN ('sealing', 'landing') FROM pgland.proposals WHERE id = $1), false)`, id).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&request.hasStarted) })
+	err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id)
+	if err != nil {
+		request.Close()
+		return nil, fmt.Errorf("store the landing request: %w", err)
+	}
+	return request, nil
+}
+
+// WaitForVerdict is [Store.GetProposal] once the landing has a verdict, or waitContext has ended.
+// It does not wait for a landing that the request could not start.
+func (r *LandingRequest) WaitForVerdict(ctx, waitContext context.Context) (model.Proposal, error) {
+	for r.hasStarted {
+		select {
+		case <-r.decided:
+		case <-waitContext.Done():
+		case <-time.After(pollInterval):
+		}
+		proposal, err := r.store.GetProposal(ctx, r.proposalID)
+		if err != nil || proposal.State.IsFinal() || waitContext.Err() != nil {
+			return proposal, err
+		}
+	}
+	return r.store.GetProposal(ctx, r.proposalID)
+}
+
+// Close ends the subscription to the verdict.
+func (r *LandingRequest) Close() { r.unsubscribe() }
