@@ -168,10 +168,15 @@ func (t *Transaction) queueFunctionDisabling(batch *pgx.Batch) {
 	t.QueueOwnWrites(batch)
 }
 
-// QueueWarmUp loads the caches that steps on these tables will need, and runs
-// none of the proposal's code.
-func (t *Transaction) QueueWarmUp(batch *pgx.Batch, tableOIDs []uint32) {
-	batch.Queue(`SELECT pg_catalog.pg_total_relation_size(oid), pg_catalog.pg_relation_is_updatable(oid, true) FROM pg_catalog.unnest($1::pg_catalog.oid[]) oid`, tableOIDs)
+// QueueTableLoading loads the catalog entries of tables and their indexes, and runs none of the proposal's code.
+func (*Transaction) QueueTableLoading(batch *pgx.Batch, tableOIDs []uint32) {
+	if len(tableOIDs) > 0 {
+		batch.Queue(`SELECT pg_catalog.pg_total_relation_size(oid), pg_catalog.pg_relation_is_updatable(oid, true) FROM pg_catalog.unnest($1::pg_catalog.oid[]) oid`, tableOIDs)
+	}
+}
+
+// QueueWarmUp makes a new session compile and plan the functions that follow the steps.
+func (t *Transaction) QueueWarmUp(batch *pgx.Batch) {
 	t.queueCapture(batch)
 	t.queueAudit(batch)
 }

@@ -60,21 +60,15 @@ type openFence struct {
 	startedAt time.Time
 }
 
-// begin starts the transaction, and returns a reading of the database's clock.
-func (g *Guard) begin(ctx context.Context, transaction Transaction) (startedAt time.Time, err error) {
-	batch := &pgx.Batch{}
-	if transaction.Begin == nil {
-		batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
-		batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, g.watchKey)
-	} else {
-		err = transaction.Begin(ctx, g.watchKey)
-		if err != nil {
-			return startedAt, err
-		}
+// begin starts the transaction, and takes the lock that the watchdog waits for.
+func (g *Guard) begin(ctx context.Context, transaction Transaction) error {
+	if transaction.Begin != nil {
+		return transaction.Begin(ctx, g.watchKey)
 	}
-	batch.Queue(`SELECT pg_catalog.to_json(pg_catalog.clock_timestamp())`).QueryRow(func(row pgx.Row) error { return row.Scan(&startedAt) })
-	err = g.connection.SendBatch(ctx, batch).Close()
-	return startedAt, err
+	batch := &pgx.Batch{}
+	batch.Queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, g.watchKey)
+	return g.connection.SendBatch(ctx, batch).Close()
 }
 
 // SetActivity names what the transaction is doing, for error messages.

@@ -170,11 +170,13 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 	defer abort()
 	pid := guard.connection.PgConn().PID()
 	limits := watchdogLimits{wait: guard.timeout, lock: guard.timeout + transaction.LockWait, transaction: r.Limits.TransactionTimeout}
-	reports := watchdog.start(guardedContext, pid, guard.watchKey, limits, abort)
-	startedAt, err := guard.begin(ctx, transaction)
-	if err == nil {
-		err = watchdog.waitUntilStarted(reports)
+	err = guard.begin(ctx, transaction)
+	if err != nil {
+		closeConnection(guard.connection)
+		return err
 	}
+	reports := watchdog.start(guardedContext, pid, guard.watchKey, limits, abort)
+	startedAt, err := watchdog.waitUntilStarted(reports)
 	if err != nil {
 		abort()
 		closeConnection(guard.connection)

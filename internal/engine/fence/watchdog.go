@@ -23,7 +23,7 @@ const fullChargeWaiterCount = 6
 type watchdog struct {
 	connection *pgx.Conn
 	// started receives the notice that the function sends first.
-	started chan string
+	started chan *pgconn.Notice
 	// deadlockTimeout is the text of that notice. A runner's own setting differs.
 	deadlockTimeout string
 
@@ -102,14 +102,14 @@ func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) 
 }
 
 // handleNotice takes the notice of an interrupt, whose detail is the customer's wait and
-// whose hint is the number of waiters, or that of the start.
+// whose hint is the number of waiters, or that of the start, whose hint is the clock in microseconds.
 func (w *watchdog) handleNotice(_ *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.SeverityUnlocalized != "INFO" {
 		return
 	}
 	if notice.Detail == "" {
 		select {
-		case w.started <- notice.Message:
+		case w.started <- notice:
 		default: // A login trigger can send notices too.
 		}
 		return
@@ -149,12 +149,12 @@ func (w *watchdog) takeInterrupt(ctx context.Context) (interrupt, error) {
 	}
 }
 
-// start calls the watchdog for the transaction that holds watchKey or is about to.
+// start calls the watchdog for the transaction that holds watchKey.
 // Its report arrives when that ends. If the watchdog's own session fails, abort
 // is called.
 func (w *watchdog) start(ctx context.Context, guardedPID uint32, watchKey int64, limits watchdogLimits, abort func()) <-chan watchdogReport {
 	w.resetInterrupt()
-	w.started = make(chan string, 1)
+	w.started = make(chan *pgconn.Notice, 1)
 	finished := make(chan watchdogReport, 1)
 	go func() {
 		var report watchdogReport
@@ -172,13 +172,15 @@ func (w *watchdog) start(ctx context.Context, guardedPID uint32, watchKey int64,
 	return finished
 }
 
-// waitUntilStarted returns nil once the watchdog is running inside the database.
-func (w *watchdog) waitUntilStarted(reports <-chan watchdogReport) error {
+// waitUntilStarted returns a reading of the database's clock once the watchdog is running inside the database.
+func (w *watchdog) waitUntilStarted(reports <-chan watchdogReport) (startedAt time.Time, err error) {
 	select {
-	case w.deadlockTimeout = <-w.started:
-		return nil
+	case notice := <-w.started:
+		w.deadlockTimeout = notice.Message
+		microseconds, err := strconv.ParseInt(notice.Hint, 10, 64)
+		return time.UnixMicro(microseconds), err
 	case report := <-reports:
-		return errors.Join(errors.New("the watchdog ended before the transaction started"), report.err)
+		return time.Time{}, errors.Join(errors.New("the watchdog ended before the transaction started"), report.err)
 	}
 }
 

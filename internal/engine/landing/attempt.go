@@ -91,6 +91,7 @@ func (a *attempt) run(ctx context.Context) error {
 	a.executor = &executor{
 		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
 	}
+	a.session.hasRunSteps = true
 	choosesBarrier := a.choosesBarrier()
 	needsFootprint := choosesBarrier || a.executor.hasStep(isEarly)
 	return a.runGuarded(ctx, execution.Options{RecordsAccesses: needsFootprint, RecordsRows: needsFootprint}, func(ctx context.Context) error {
@@ -161,6 +162,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 func (a *attempt) setUpTransaction(ctx context.Context) error {
 	batch := &pgx.Batch{}
 	a.transaction.QueueInitialSetup(batch)
+	a.transaction.QueueTableLoading(batch, a.session.addLoadedTables(a.request.Evidence.AccessedTables))
 	a.request.Evidence.Footprint.QueueCatalogLocks(batch, a.transaction.Secret)
 	return a.transaction.Send(ctx, batch)
 }

@@ -41,7 +41,7 @@ func (a *attempt) warmUpAndTime(ctx context.Context) error {
 	if !a.needsTiming() {
 		return a.warmUp(ctx)
 	}
-	wasWarm := a.session.isWarm(a.request.Evidence.AccessedTables)
+	wasWarm := a.session.hasRunSteps
 	a.needsDryRun = true
 	err := a.warmUp(ctx)
 	if err == nil && !wasWarm && a.needsTiming() {
@@ -65,10 +65,9 @@ func (a *attempt) warmUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	accessedTables := a.request.Evidence.AccessedTables
 	hasColdPages := a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime
-	needsDryRun := a.needsDryRun || hasColdPages || !a.session.isWarm(accessedTables)
-	a.session.markWarm(accessedTables)
+	needsDryRun := a.needsDryRun || hasColdPages || !a.session.hasRunSteps
+	a.session.hasRunSteps = true
 	a.needsDryRun = false
 	// An early statement does the same, and a dry run would have to repeat it.
 	if !needsDryRun || slices.ContainsFunc(a.plan.Steps[:len(a.program.File.Statements)], plan.Placement.IsEarly) {
@@ -102,10 +101,10 @@ func (a *attempt) listDryRunParts() (parts []execution.Part) {
 
 // warmSession makes a new session compile and plan the fence's own functions.
 func (a *attempt) warmSession(ctx context.Context) error {
-	if a.session.warmTables != nil {
+	if a.session.isWarm {
 		return nil
 	}
-	a.session.markWarm(nil)
+	a.session.isWarm = true
 	a.result = &model.Result{}
 	defer func() { a.result = nil }()
 	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
@@ -114,7 +113,7 @@ func (a *attempt) warmSession(ctx context.Context) error {
 		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
 			return err
 		}
-		a.transaction.QueueWarmUp(batch, a.request.Evidence.AccessedTables)
+		a.transaction.QueueWarmUp(batch)
 		a.guard.QueueWarmUp(batch, a.transaction.Secret)
 		batch.Queue(`SELECT pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
 		a.queueVerdictPreparation(batch)

@@ -31,22 +31,25 @@ const (
 type guardedSession struct {
 	*execution.Session
 	role string
-	// warmTables are the tables whose catalog entries and trigger functions the
-	// backend has loaded. Loading them takes longer than most proposals do.
-	warmTables map[uint32]bool
+	// codeVersion is that of the login.
+	codeVersion execution.CodeVersion
+	// isWarm is true once the backend has compiled and planned the fence's own functions.
+	isWarm bool
+	// hasRunSteps is true once it has also loaded what every statement and trigger needs.
+	hasRunSteps bool
+	// loadedTables has the OIDs of the tables whose catalog entries it has loaded.
+	loadedTables map[uint32]bool
 }
 
-func (s *guardedSession) isWarm(tableOIDs []uint32) bool {
-	return s.warmTables != nil && !slices.ContainsFunc(tableOIDs, func(oid uint32) bool { return !s.warmTables[oid] })
-}
-
-func (s *guardedSession) markWarm(tableOIDs []uint32) {
-	if s.warmTables == nil {
-		s.warmTables = map[uint32]bool{}
-	}
+// addLoadedTables returns those of tableOIDs that were not yet loaded.
+func (s *guardedSession) addLoadedTables(tableOIDs []uint32) (addedOIDs []uint32) {
 	for _, oid := range tableOIDs {
-		s.warmTables[oid] = true
+		if !s.loadedTables[oid] {
+			s.loadedTables[oid] = true
+			addedOIDs = append(addedOIDs, oid)
+		}
 	}
+	return addedOIDs
 }
 
 // sessionPool keeps sessions between landings.
@@ -101,7 +104,7 @@ func (p *sessionPool) acquire(ctx context.Context, role string) (*guardedSession
 		switch {
 		case mayConnect:
 			return p.connect(ctx, role)
-		case session != nil && session.IsCurrent(ctx):
+		case session != nil && (session.IsCurrent(ctx) || session.AcceptSchemaChanges(ctx, session.codeVersion)):
 			return session, nil
 		case session != nil:
 			session.Close()
@@ -123,7 +126,7 @@ func (p *sessionPool) connect(ctx context.Context, role string) (*guardedSession
 	if err != nil {
 		return nil, err
 	}
-	return &guardedSession{Session: session, role: role}, nil
+	return &guardedSession{Session: session, role: role, codeVersion: session.ReadCodeVersion(ctx), loadedTables: map[uint32]bool{}}, nil
 }
 
 // release resets session in the background and keeps it if it still works.

@@ -154,13 +154,19 @@ BEGIN
     ARRAY(SELECT (oid, rolbypassrls) FROM pg_roles WHERE pg_has_role(role_oid, oid, 'USAGE') AND NOT starts_with(rolname, 'pgland_dump_') ORDER BY oid));
 END $$;
 
--- Changes when a new session could differ from this one. PL/pgSQL keeps the types that
--- it resolved when it compiled a function, so that includes every schema change.
-CREATE OR REPLACE FUNCTION pgland.get_session_version() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Changes when a login would give a session other settings or roles.
+CREATE OR REPLACE FUNCTION pgland.describe_login_inputs() RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), pgland.count_schema_changes(), hashtextextended(pgland.describe_login(), 0),
+  RETURN concat_ws(' ', extract(epoch FROM pg_conf_load_time()), hashtextextended(pgland.describe_login(), 0),
     -- No event trigger fires for a command on an event trigger.
     ARRAY(SELECT (evtfoid, evtenabled) FROM pg_event_trigger WHERE evtevent = 'login' ORDER BY evtname));
+END $$;
+
+-- Changes when a new session could differ from this one. PL/pgSQL keeps the types that it resolved
+-- when it compiled a function, so that includes every schema change. get_stored_code_version is narrower.
+CREATE OR REPLACE FUNCTION pgland.get_session_version() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN concat_ws(' ', pgland.count_schema_changes(), pgland.describe_login_inputs());
 END $$;
 
 -- True once the session has used a temporary table's pages. temp_buffers cannot change from then on.

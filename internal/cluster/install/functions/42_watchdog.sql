@@ -105,7 +105,7 @@ END $$;
 -- time_limit. It terminates the session when a wait reaches wait_limit, or when an
 -- interrupt has no effect.
 --
--- Its first notice has the database's deadlock_timeout, and each later one the cause of an
+-- Its first notice has the database's deadlock_timeout and clock, and each later one the cause of an
 -- interrupt. cause is NULL unless end_try has not followed the last interrupt. blocker_pid
 -- is the last process for which the transaction was seen waiting. last_wait is how long
 -- a session had been waiting for the transaction when that ended.
@@ -135,13 +135,12 @@ DECLARE
   is_announced boolean := pgland.announce_guard(guarded_pid, wait_limit);
 BEGIN
   has_terminated := false;
-  -- The transaction begins at the same time as this call.
-  IF NOT pgland.wait_until_locked(watch_key, '5s') THEN
+  IF NOT pgland.wait_until_locked(watch_key, '0') THEN
     RETURN;
   END IF;
   polled_at := clock_timestamp();
   inspected_at := polled_at;
-  RAISE INFO '%', current_setting('deadlock_timeout');
+  RAISE INFO '%', current_setting('deadlock_timeout') USING HINT = (extract(epoch FROM polled_at) * 1e6)::bigint;
   LOOP
     BEGIN
       PERFORM pg_advisory_xact_lock_shared(watch_key);
