@@ -24,6 +24,8 @@ const (
 	DefaultFenceShare         = 0.1
 	DefaultMaxReplicationLag  = time.Second
 	DefaultMaxSchedulingDelay = 20 * time.Millisecond
+	DefaultDisarmTimeout      = time.Second
+	DefaultDisarmMinRate      = 2000
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
@@ -67,8 +69,12 @@ type Config struct {
 	// link lowers the capacity. Set 40 per millisecond of round trip to the primary, and
 	// at least 16, if the feed lags (journal/change-feed.md).
 	FeedBufferKilobytes int `toml:"feed_buffer_kb"`
-	// IdleTimeout, unless it is 0, is the time without an open proposal after which the gate is disarmed and the change
-	// feed stops. That saves most of pgland's cost to customers' writes. It is off because the next proposal then waits for
+	// DisarmTimeout, unless it is 0, is the time after the last landing that needed the gate from which customers' commits skip it.
+	DisarmTimeout duration.Duration `toml:"disarm_timeout"`
+	// DisarmMinRate is the number of write transactions per second below which the gate stays armed.
+	DisarmMinRate int `toml:"disarm_min_rate"`
+	// IdleTimeout, unless it is 0, is the time without an open proposal after which the change feed stops. That saves
+	// about an eighth of the primary's CPU time per write. It is off because the feed's next start waits for
 	// every open write transaction. Set it if proposals are rare and those transactions are short (journal/idle-cost.md).
 	IdleTimeout duration.Duration `toml:"idle_timeout"`
 	// Shadow limits the shadow strategy.
@@ -89,6 +95,8 @@ func DefaultConfig() Config {
 		FenceShare:         DefaultFenceShare,
 		MaxReplicationLag:  duration.Duration(DefaultMaxReplicationLag),
 		MaxSchedulingDelay: duration.Duration(DefaultMaxSchedulingDelay),
+		DisarmTimeout:      duration.Duration(DefaultDisarmTimeout),
+		DisarmMinRate:      DefaultDisarmMinRate,
 		Shadow:             shadow.DefaultConfig(),
 	}
 }
@@ -103,6 +111,8 @@ func (c Config) Validate() error {
 	}
 	require(c.MaxRehearsals > 0, "max_rehearsals", c.MaxRehearsals, "positive")
 	require(c.FeedBufferKilobytes >= 0 && c.FeedBufferKilobytes <= 1<<16, "feed_buffer_kb", c.FeedBufferKilobytes, "between 0 and 65536")
+	require(c.DisarmTimeout >= 0, "disarm_timeout", c.DisarmTimeout, "0 or positive")
+	require(c.DisarmMinRate >= 0, "disarm_min_rate", c.DisarmMinRate, "0 or positive")
 	require(c.IdleTimeout >= 0, "idle_timeout", c.IdleTimeout, "0 or positive")
 	require(c.MaxLandings > 0, "max_landings", c.MaxLandings, "positive")
 	require(c.RehearsalTimeout > 0, "rehearsal_timeout", c.RehearsalTimeout, "positive")

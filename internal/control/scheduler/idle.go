@@ -1,7 +1,6 @@
 package scheduler
 
-// This file stops the gate and the change feed after Config.IdleTimeout, and starts them
-// for the next proposal. internal/cluster/install/functions/11_arming.sql has the invariants.
+// This file stops the change feed after Config.IdleTimeout, and starts it for the next proposal.
 
 import (
 	"context"
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	armingPollInterval = 20 * time.Millisecond
+	feedStartPollInterval = 20 * time.Millisecond
 	// feedStartTimeout limits how long rehearsals wait for the change feed, which most landings do not need.
 	feedStartTimeout = 10 * time.Second
 )
@@ -28,8 +27,8 @@ type idleController struct {
 	lastSequenceNumber int64
 }
 
-// runGateAndFeed returns when ctx ends.
-func (t *term) runGateAndFeed(ctx context.Context) {
+// runFeed returns when ctx ends.
+func (t *term) runFeed(ctx context.Context) {
 	submitted, unsubscribe := t.Store.Subscribe(store.SignalRehearsalWork)
 	defer unsubscribe()
 	controller := &idleController{term: t, activeAt: time.Now()}
@@ -37,15 +36,15 @@ func (t *term) runGateAndFeed(ctx context.Context) {
 		controller.startFeed(ctx)
 		submitted = nil
 	}
-	t.repeat(ctx, "arm or disarm the gate", maintenanceInterval, submitted, controller.updateState)
+	t.repeat(ctx, "start or stop the change feed", maintenanceInterval, submitted, controller.updateState)
 	t.metrics.isIdle.Set(0)
 }
 
 func (c *idleController) updateState(ctx context.Context) error {
-	var isArmed, isReady, hasOpenProposal bool
+	var isStopped, hasOpenProposal bool
 	var sequenceNumber int64
-	err := c.Pool.QueryRow(ctx, `SELECT pgland.is_gate_armed(), pgland.is_gate_ready(), pgland.has_open_proposal(),
-		(SELECT coalesce(max(sequence_number), 0) FROM pgland.proposals)`).Scan(&isArmed, &isReady, &hasOpenProposal, &sequenceNumber)
+	err := c.Pool.QueryRow(ctx, `SELECT is_feed_stopped, pgland.has_open_proposal(),
+		(SELECT coalesce(max(sequence_number), 0) FROM pgland.proposals) FROM pgland.gate_state`).Scan(&isStopped, &hasOpenProposal, &sequenceNumber)
 	if err != nil {
 		return err
 	}
@@ -55,13 +54,13 @@ func (c *idleController) updateState(ctx context.Context) error {
 	}
 	isNeeded := hasOpenProposal || c.Config.IdleTimeout == 0
 	switch {
-	case isReady && (isNeeded || time.Since(c.activeAt) < c.Config.IdleTimeout.Duration()):
+	case !isStopped && (isNeeded || time.Since(c.activeAt) < c.Config.IdleTimeout.Duration()):
 		c.startFeed(ctx)
 		return nil
 	case isNeeded:
 		return c.leaveIdleState(ctx)
 	}
-	return c.enterIdleState(ctx, isArmed)
+	return c.enterIdleState(ctx, isStopped)
 }
 
 func (c *idleController) startFeed(ctx context.Context) {
@@ -81,12 +80,11 @@ func (c *idleController) startFeed(ctx context.Context) {
 	}
 }
 
-// enterIdleState drops the slot instead of advancing it, because a new slot waits for the same transactions as arming does.
-func (c *idleController) enterIdleState(ctx context.Context, isArmed bool) error {
-	if isArmed {
-		var isDisarmed bool
-		err := c.Pool.QueryRow(ctx, `SELECT pgland.disarm_gate()`).Scan(&isDisarmed)
-		if err != nil || !isDisarmed {
+// enterIdleState drops the slot, because advancing it would read all WAL.
+func (c *idleController) enterIdleState(ctx context.Context, isStopped bool) error {
+	if !isStopped {
+		err := c.Pool.QueryRow(ctx, `SELECT pgland.mark_feed_stopped()`).Scan(&isStopped)
+		if err != nil || !isStopped {
 			return err
 		}
 	}
@@ -98,48 +96,28 @@ func (c *idleController) enterIdleState(ctx context.Context, isArmed bool) error
 	return install.DropFeedSlots(ctx, c.Pool, install.FeedSlotPrefix)
 }
 
-// leaveIdleState starts the feed before the gate is ready, so that it covers the next branch point.
+// leaveIdleState starts the feed before rehearsals resume, so that it covers the next branch point.
 func (c *idleController) leaveIdleState(ctx context.Context) error {
-	var armingCount int64
-	err := c.Pool.QueryRow(ctx, `SELECT pgland.arm_gate()`).Scan(&armingCount)
-	if err == nil {
-		err = c.waitForOpenWriters(ctx)
-	}
-	if err != nil {
-		return err
-	}
 	c.startFeed(ctx)
 	coverageContext, cancel := context.WithTimeout(ctx, feedStartTimeout)
 	defer cancel()
 	_, _ = c.feed.WaitForCoverage(coverageContext) // The feed logs its errors, and a seal reports the gap.
-	return c.Pool.QueryRow(ctx, `SELECT pgland.mark_gate_ready($1)`, armingCount).Scan(nil)
+	_, err := c.Pool.Exec(ctx, `UPDATE pgland.gate_state SET is_feed_stopped = false`)
+	return err
 }
 
-func (c *idleController) waitForOpenWriters(ctx context.Context) error {
-	var writerIDs []string
-	for {
-		err := c.Pool.QueryRow(ctx, `SELECT pgland.list_open_writers($1, true)`, writerIDs).Scan(&writerIDs)
-		if err != nil || len(writerIDs) == 0 {
-			return err
-		}
-		if err := clock.Sleep(ctx, armingPollInterval); err != nil {
-			return err
-		}
-	}
-}
-
-// waitForGate precedes each rehearsal, whatever this server's Config.IdleTimeout is.
-func (s *Scheduler) waitForGate(ctx context.Context, lease store.Lease) error {
+// waitForFeedStart precedes each rehearsal, whatever this server's Config.IdleTimeout is.
+func (s *Scheduler) waitForFeedStart(ctx context.Context, lease store.Lease) error {
 	for pollCount := 0; ; pollCount++ {
-		var isReady bool
-		err := s.Pool.QueryRow(ctx, `SELECT pgland.is_gate_ready()`).Scan(&isReady)
-		if err == nil && !isReady && pollCount == int(time.Second/armingPollInterval) {
+		var isStopped bool
+		err := s.Pool.QueryRow(ctx, `SELECT is_feed_stopped FROM pgland.gate_state`).Scan(&isStopped)
+		if err == nil && isStopped && pollCount == int(time.Second/feedStartPollInterval) {
 			err = s.Store.Update(ctx, lease, store.Update{Progress: "waiting for the write transactions that began while pgland was idle"})
 		}
-		if err != nil || isReady {
+		if err != nil || !isStopped {
 			return err
 		}
-		if err := clock.Sleep(ctx, armingPollInterval); err != nil {
+		if err := clock.Sleep(ctx, feedStartPollInterval); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	maxFeedLag             = 200 * time.Millisecond
 	// maxBlockerWait is the longest wait for one transaction before a new attempt.
 	maxBlockerWait = 10 * time.Second
+	// maxUnarmedWriterWait is the longest wait for all unarmed writers, before a new attempt tests whether the remaining ones matter.
+	maxUnarmedWriterWait = time.Second
 )
 
 // landingJob takes one claimed proposal from its seal to its verdict.
@@ -171,6 +173,13 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		if errors.Is(err, primaryload.ErrReplicationLag) {
 			continue // waitForTurn reports the cause. That wait is no contention.
 		}
+		if errors.Is(err, landing.ErrUnarmedWriter) {
+			err = j.waitForUnarmedWriters(ctx, err)
+			if err != nil {
+				return err
+			}
+			continue
+		}
 		if sqlstate.GetCode(err) == sqlstate.Paused {
 			err = j.waitForResume(ctx, current)
 			if err != nil {
@@ -204,6 +213,15 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		j.waitBeforeRetry(ctx, outcome, attemptCount)
 		contendedFor += time.Since(startedAt)
 	}
+}
+
+// waitForUnarmedWriters delays no other proposal, and does not count as contention.
+func (j *landingJob) waitForUnarmedWriters(ctx context.Context, cause error) error {
+	err := j.saveProgress(ctx, store.Update{Progress: "waiting: " + cause.Error()})
+	if err != nil {
+		return err
+	}
+	return j.lander.WaitForArmedGate(ctx, maxUnarmedWriterWait)
 }
 
 // saveRetry applies update, which has the failed attempt, and announces the next one.

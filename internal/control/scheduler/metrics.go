@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	wideBuckets := prometheus.ExponentialBuckets(0.005, 2, 20)
 	result := &metrics{
 		isLeader:         factory.NewGauge(prometheus.GaugeOpts{Name: "pgland_leader", Help: "1 if this server is the leader."}),
-		isIdle:           factory.NewGauge(prometheus.GaugeOpts{Name: "pgland_idle", Help: "1 while this server has stopped the gate and the change feed after idle_timeout."}),
+		isIdle:           factory.NewGauge(prometheus.GaugeOpts{Name: "pgland_idle", Help: "1 while this server has stopped the change feed after idle_timeout."}),
 		verdicts:         newCounter("pgland_verdicts_total", "Verdicts that this server confirmed: landed, or the reason of a refusal."),
 		seals:            newCounter("pgland_seals_total", "Seals of rehearsals."),
 		attempts:         newCounter("pgland_landing_attempts_total", "Landing attempts."),

@@ -44,7 +44,7 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	if err := s.recordInterruption(ctx, job); err != nil {
 		return err
 	}
-	if err := s.waitForGate(ctx, job.Lease); err != nil {
+	if err := s.waitForFeedStart(ctx, job.Lease); err != nil {
 		return err
 	}
 	for failureCount := 1; ; failureCount++ {

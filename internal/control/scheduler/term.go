@@ -57,14 +57,17 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
-	t.lander = landing.NewLander(landing.Options{Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect, Load: s.load})
+	t.lander = landing.NewLander(landing.Options{
+		Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect, Load: s.load,
+		Arming: landing.ArmingPolicy{DisarmTimeout: s.Config.DisarmTimeout.Duration(), MinTransactionRate: float64(s.Config.DisarmMinRate)},
+	})
 	t.stager = shadow.Start(ctx, shadow.Options{
 		Config: s.Config.Shadow, Compare: s.compareShadow, Pool: s.Pool, Lander: t.lander, Load: s.load, ValidateEffect: s.Effects.ValidateEffect, Logger: s.Logger,
 	})
 	s.Logger.Info("this server is the leader")
 	s.metrics.isLeader.Set(1)
 	s.isLeader.Store(true)
-	t.tasks.Go(func() { t.runGateAndFeed(ctx) })
+	t.tasks.Go(func() { t.runFeed(ctx) })
 	t.tasks.Go(func() { _ = t.lander.Preconnect(ctx) }) // A landing repeats what failed, and reports the error.
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)

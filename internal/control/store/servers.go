@@ -159,7 +159,7 @@ type Status struct {
 	Servers []Server
 	// OpenCounts has the number of proposals in each open state that has any.
 	OpenCounts map[model.State]int64
-	// IsIdle is true while the gate is disarmed, or being armed.
+	// IsIdle is true while the change feed is stopped after idle_timeout, or being started.
 	IsIdle bool
 }
 
@@ -175,7 +175,7 @@ func (s *Store) GetStatus(ctx context.Context) (Status, error) {
 	batch.Queue(`SELECT coalesce(jsonb_object_agg(state, count), '{}')
 		FROM (SELECT state, count(*) FROM pgland.proposals WHERE state IN ` + openStates + ` GROUP BY state) counts`).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&status.OpenCounts) })
-	batch.Queue(`SELECT NOT pgland.is_gate_ready()`).QueryRow(func(row pgx.Row) error { return row.Scan(&status.IsIdle) })
+	batch.Queue(`SELECT is_feed_stopped FROM pgland.gate_state`).QueryRow(func(row pgx.Row) error { return row.Scan(&status.IsIdle) })
 	err := s.pool.SendBatch(ctx, batch).Close()
 	return status, err
 }

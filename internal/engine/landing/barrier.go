@@ -7,9 +7,9 @@ package landing
 // Invariants:
 //
 //  1. When pgland.close_barrier returns, each customer transaction that can precede the landing in the
-//     WAL has its commit record there, or is prepared. The feed's marker is written afterwards.
+//     WAL has its commit record there, is prepared, or is an unarmed writer (gate_arming.go). The feed's marker is written afterwards.
 //  2. Every step is validated by its footprint, against each commit that was invisible before the first
-//     step. No prepared transaction has written an object of that footprint.
+//     step. No prepared transaction or open unarmed writer has written an object of that footprint.
 //  3. The footprint assumes that a statement reads its target rows under their locks. A view reads them
 //     earlier, so the fence writes only those of a view's keys that it has locked in advance.
 //  4. A refusal that precedes the validation counts as an error of an early step. See reviewError.
@@ -62,15 +62,18 @@ type barrierReads struct {
 
 // choosesBarrier reports whether the attempt is to close the barrier instead of the gate.
 func (a *attempt) choosesBarrier() bool {
-	isPreferred := a.lander.gate.prefersBarrier.Load() || a.forcedPlan != nil && a.forcedPlan.PrefersBarrier
-	if !isPreferred || a.barrierPolicy.remainingGateAttempts > 0 {
-		return false
-	}
-	_, closesGate := a.planLocks(nil, a.getStrategy() != model.StrategyDirect)
-	reads := a.request.Evidence.Footprint
-	isComplete := !reads.IsOpaque && len(reads.UntrackedReads) == 0 && (!reads.IsTraced || !a.needsTrace) && !a.keepsOrder && a.evidence.Queue == nil
-	return closesGate && isComplete && len(a.request.File.TableLocks) == 0 &&
-		a.request.AuthorResult.CountWrites() <= maxBarrierWriteCount && !a.executor.hasStep(locksUnknownRows)
+	isPreferred := a.lander.gate.prefersBarrier.Load() || !a.lander.arming.isReady.Load() || a.forcedPlan != nil && a.forcedPlan.PrefersBarrier
+	return isPreferred && a.barrierPolicy.remainingGateAttempts == 0 && a.fitsBarrier()
+}
+
+// fitsBarrier reports whether the plan in place needs the gate, and could close the barrier instead.
+func (l *Landing) fitsBarrier() bool {
+	_, closesGate := l.planLocks(nil, l.getStrategy() != model.StrategyDirect)
+	reads := l.request.Evidence.Footprint
+	isComplete := !reads.IsOpaque && len(reads.UntrackedReads) == 0 && (!reads.IsTraced || !l.needsTrace) && !l.keepsOrder && l.evidence.Queue == nil
+	steps := &executor{steps: l.steps, schedule: &l.plan}
+	return closesGate && isComplete && len(l.request.File.TableLocks) == 0 &&
+		l.request.AuthorResult.CountWrites() <= maxBarrierWriteCount && !steps.hasStep(locksUnknownRows)
 }
 
 // locksUnknownRows selects the steps that cannot satisfy invariant 3.
@@ -145,7 +148,7 @@ func (a *attempt) sealBarrierReads(ctx context.Context) error {
 		return err
 	}
 	if slices.ContainsFunc(a.barrier.preparedWrites, reads.DependsOnObject) {
-		return &ContentionError{Kind: ContentionConflict, Detail: "a prepared transaction has written a table that the proposal uses"}
+		return &ContentionError{Kind: ContentionConflict, Detail: "a prepared transaction, or one from before the gate was armed, has written a table that the proposal uses"}
 	}
 	watch := a.lander.Index.ContinueWatch(a.barrier.preliminaryWatch, reads.WithoutLockedReads(), a.barrier.since)
 	defer watch.Close()

@@ -30,8 +30,11 @@ type gateMonitor struct {
 	earlierWriters []string
 }
 
-// ObserveGate samples the holders of the gate. One goroutine calls it a few times a second.
+// ObserveGate arms or disarms the gate, and samples its holders. One goroutine calls it a few times a second.
 func (l *Lander) ObserveGate(ctx context.Context) error {
+	if err := l.updateArming(ctx); err != nil {
+		return err
+	}
 	monitor := &l.gate
 	if monitor.earlierWriters == nil || len(monitor.earlierWriters) > 0 {
 		var writers []string

@@ -23,7 +23,8 @@ type Options struct {
 	Clock          *TransactionClock
 	ValidateEffect func(model.Effect) error
 	// Load bounds the replication lag at each commit. It may be nil.
-	Load *primaryload.Monitor
+	Load   *primaryload.Monitor
+	Arming ArmingPolicy
 }
 
 // Lander holds what the landings on one primary share. It is safe for
@@ -33,6 +34,7 @@ type Lander struct {
 	sessions             sessionPool
 	cache                cacheMonitor
 	gate                 gateMonitor
+	arming               gateArming
 	retryPeriod          time.Duration
 	waitingObserverCount atomic.Int32
 	observers            sync.WaitGroup

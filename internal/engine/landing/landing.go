@@ -274,7 +274,7 @@ type Outcome struct {
 // Attempt runs one transaction that tries to land the proposal, and to store
 // unsavedAttempts with its verdict. The error is nil if the transaction
 // committed, a *model.Refusal if the proposal must be refused, a *ContentionError
-// if other sessions got in the way, or store.ErrLeaseLost. After any other error
+// if other sessions got in the way, [ErrUnarmedWriter], or store.ErrLeaseLost. After any other error
 // the transaction may have committed. Another attempt is always safe, because
 // only one can pass the lease check.
 func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt) (outcome Outcome, err error) {
@@ -282,6 +282,11 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 		err = l.bindProgram(ctx)
 	} else if !l.isPrepared {
 		_, err = l.Prepare(ctx)
+	}
+	if err == nil && l.preparationError == nil {
+		var releaseGate func()
+		releaseGate, err = l.armGate(ctx)
+		defer releaseGate()
 	}
 	if err == nil && l.begunSession == nil {
 		l.begunSession, err = l.lander.sessions.acquire(ctx, l.request.Role)

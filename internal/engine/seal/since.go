@@ -114,7 +114,8 @@ var ErrCommitInProgress = errors.New("a transaction has been waiting to finish i
 
 // WaitForCommitsInProgress waits for the current holders of the gate. A commit
 // that precedes the coverage is in neither the feed nor, while it waits for a
-// standby, a snapshot. It holds the gate until it is visible.
+// standby, a snapshot. It holds the gate until it is visible, unless it wrote while
+// the gate was disarmed. Such a writer counts until it ends, or is seen outside its commit.
 //
 // A prepared transaction holds the gate long before its commit. So this waits instead for each
 // session that can be running COMMIT PREPARED, which has no transaction ID and locks no relation.
@@ -122,9 +123,10 @@ func WaitForCommitsInProgress(ctx context.Context, querier catalog.Querier) erro
 	const holdersQuery = `
 		WITH locks AS MATERIALIZED (TABLE pg_locks),
 		holders AS (
-		  SELECT virtualtransaction, pid FROM locks
+		  SELECT DISTINCT virtualtransaction, pid FROM locks
 		  WHERE relation = 'pgland.gate'::regclass AND granted AND mode IN ('RowShareLock', 'ExclusiveLock')
-		    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+		    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		    OR virtualtransaction IN (SELECT unnest(pgland.list_unarmed_committers()))),
 		committers AS (
 		  TABLE holders
 		  UNION ALL

@@ -185,17 +185,11 @@ BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
     IF TG_TAG = 'ALTER TABLE' AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_runner() THEN
       -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
-      -- Arming does not wait for its locks, so it also takes a ticket while the gate is disarmed.
-      IF strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0 THEN
-        PERFORM pgland.register_write();
-        IF current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_security_restricted() THEN
-          DELETE FROM ONLY pgland.gate_tickets WHERE false;
-        END IF;
-      END IF;
+      PERFORM pgland.take_ticket() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;
     END IF;
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW', 'CREATE INDEX', 'REINDEX') THEN
       -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
-      PERFORM pgland.register_write();
+      PERFORM pgland.take_ticket();
     ELSIF TG_TAG IN ('GRANT', 'REVOKE') OR split_part(TG_TAG, ' ', 1) IN ('ALTER', 'DROP') AND split_part(TG_TAG, ' ', 2) = ANY (routine_keywords) THEN
       PERFORM pgland.share_scratch_sequences() WHERE TG_TAG IN ('GRANT', 'REVOKE');
       -- The context has more than one line if the command is nested, and so is not in current_query().

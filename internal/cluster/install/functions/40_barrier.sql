@@ -16,6 +16,9 @@ BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   LOCK TABLE pgland.barrier IN ACCESS EXCLUSIVE MODE;
+  IF pgland.get_unarmed_writer_ids() IS NULL THEN
+    RAISE 'the gate was not armed' USING ERRCODE = 'lock_not_available';
+  END IF;
   LOOP
     pending_pids := ARRAY(
       SELECT pid FROM pg_locks
@@ -31,19 +34,20 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns the relations that prepared transactions have locked for writing. COMMIT PREPARED passes no barrier.
+-- Returns the relations that prepared transactions and unarmed writers (11_arming.sql) have locked for writing. Their commits pass no barrier.
 -- The OID 0 stands for a table of pgland's, whose write can record a change of any object.
 CREATE OR REPLACE FUNCTION pgland.list_prepared_writes(secret text) RETURNS oid[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   -- These include a transaction whose PREPARE waits for a standby. Its locks still have a process.
   prepared_ids xid[] := ARRAY(SELECT transaction FROM pg_prepared_xact());
+  unarmed_writes oid[] := ARRAY(SELECT table_oid FROM pgland.list_write_locks(pgland.get_unarmed_writer_ids()));
 BEGIN
   PERFORM pgland.require_secret(secret);
   IF prepared_ids = '{}' THEN
-    RETURN '{}';
+    RETURN unarmed_writes;
   END IF;
-  RETURN ARRAY(
+  RETURN unarmed_writes || ARRAY(
     WITH locks AS MATERIALIZED (TABLE pg_locks)
     SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relnamespace = 'pgland'::regnamespace) THEN 0 ELSE relation END
     FROM locks

@@ -73,4 +73,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE pgland.gate IN EXCLUSIVE MODE;
+  IF NOT pgland.is_gate_ready() THEN
+    RAISE 'the gate was not armed for every open transaction' USING ERRCODE = 'lock_not_available';
+  END IF;
 END $$;
