@@ -20,18 +20,20 @@ import (
 // therefore waits for no standby.
 const markerQuery = `SELECT pg_logical_emit_message(false, 'pgland.sync', '', true)`
 
-// flushQuery writes a marker if more than 32 KiB of WAL is unflushed, and returns
-// the insert position. When every writer commits asynchronously, the WAL writer
+// flushQuery writes a marker if more than 32 KiB of WAL is unflushed, including some from before
+// its previous call, whose result is $1. It returns the insert position. When every writer commits asynchronously, the WAL writer
 // lets 1 MiB accumulate, which Sync would have to decode inside the fence. See
 // journal/change-feed.md.
 const flushQuery = `
 SELECT pg_current_wal_insert_lsn(),
-       CASE WHEN pg_current_wal_insert_lsn() - pg_current_wal_flush_lsn() > 32768 THEN (` + markerQuery + `) END`
+       CASE WHEN pg_current_wal_insert_lsn() - pg_current_wal_flush_lsn() > 32768 AND pg_current_wal_flush_lsn() < $1::pg_lsn THEN (` + markerQuery + `) END`
 
-// The intervals of flushQuery while the WAL is growing and while it is not.
 const (
+	// activeFlushInterval separates the calls of flushQuery while the WAL is growing and a Sync is expected.
 	activeFlushInterval = 3 * time.Millisecond
-	idleFlushInterval   = 50 * time.Millisecond
+	idleFlushInterval   = 100 * time.Millisecond
+	// syncExpectedDuration is the time after a Sync in which another is expected. A landing calls Sync before its fence does.
+	syncExpectedDuration = 2 * time.Second
 )
 
 // markerQueue connects the callers of Sync to the stream's goroutines.
@@ -41,6 +43,8 @@ type markerQueue struct {
 	// callerCount counts the calls in progress. Each signals callerArrived, which has a capacity of 1.
 	callerCount   atomic.Int64
 	callerArrived chan struct{}
+	// calledAt is the start of the last call, or nil.
+	calledAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// waiters is ordered by lsn.
@@ -69,6 +73,7 @@ func WriteMarkerWhenLocked(ctx context.Context, pool *primary.Pool, key int64, t
 
 // syncMarker waits for the delivery of a marker that is written after the call.
 func (s *stream) syncMarker(ctx context.Context) (Position, error) {
+	s.markers.calledAt.Store(new(time.Now()))
 	s.markers.callerCount.Add(1)
 	defer s.markers.callerCount.Add(-1)
 	select {
@@ -108,21 +113,26 @@ func (s *stream) writeMarkers(ctx context.Context, conn *pgx.Conn) error {
 	var insertLSN LSN
 	flushTimer := time.NewTimer(idleFlushInterval)
 	defer flushTimer.Stop()
+	interval := idleFlushInterval
 	for {
 		select {
 		case <-flushTimer.C:
 			previousLSN := insertLSN
-			if err := conn.QueryRow(ctx, flushQuery).Scan(&insertLSN, nil); err != nil {
+			if err := conn.QueryRow(ctx, flushQuery, previousLSN).Scan(&insertLSN, nil); err != nil {
 				return fmt.Errorf("flush the WAL: %w", err)
 			}
-			interval := activeFlushInterval
-			if insertLSN == previousLSN {
+			interval = activeFlushInterval
+			if insertLSN == previousLSN || !s.markers.isSyncExpected() {
 				interval = idleFlushInterval
 			}
 			flushTimer.Reset(interval)
 			continue
 		case reply := <-s.markers.requests:
 			replies = s.markers.collectRequests(append(replies[:0], reply))
+			if interval == idleFlushInterval {
+				interval = activeFlushInterval
+				flushTimer.Reset(interval)
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -134,6 +144,11 @@ func (s *stream) writeMarkers(ctx context.Context, conn *pgx.Conn) error {
 		// The marker can be delivered before its LSN is known here.
 		s.markers.releaseWaiters(LSN(s.deliveredLSN.Load()))
 	}
+}
+
+func (q *markerQueue) isSyncExpected() bool {
+	calledAt := q.calledAt.Load()
+	return calledAt != nil && time.Since(*calledAt) < syncExpectedDuration
 }
 
 func (q *markerQueue) collectRequests(replies []chan LSN) []chan LSN {

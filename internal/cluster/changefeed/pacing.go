@@ -26,6 +26,8 @@ const (
 	// maxSegmentBytes is the largest value of TCP_MAXSEG.
 	maxSegmentBytes = 32767
 	pauseDuration   = 10 * time.Millisecond
+	// idlePauseDuration applies while no Sync is expected.
+	idlePauseDuration = 40 * time.Millisecond
 	// maxUnpacedLag is the age of a commit at its sending above which the feed is behind.
 	maxUnpacedLag = 8 * time.Millisecond
 	// A read below drainedBytes shows that the sender's buffer is empty.
@@ -94,9 +96,13 @@ func (r *pacedReader) pauseReading() (hasPaused bool) {
 	case r.markers.callerCount.Load() > 0:
 		return false
 	default:
+		duration := pauseDuration
+		if !r.markers.isSyncExpected() {
+			duration = idlePauseDuration
+		}
 		select {
 		case <-r.markers.callerArrived:
-		case <-time.After(pauseDuration):
+		case <-time.After(duration):
 		}
 	}
 	return true

@@ -39,8 +39,9 @@ BEGIN
 END $$;
 
 -- One poll of watch_sessions. It reads the lock table only if a customer may be waiting for such a
--- session. The result is false if none exists, or if a later call of watch_sessions is running.
-CREATE OR REPLACE FUNCTION pgland.poll_sessions(wait_limit interval) RETURNS boolean
+-- session. is_needed is false if none exists, or if a later call of watch_sessions is running.
+-- is_quiet is true if all have been idle for a second, and no customer can be waiting for one.
+CREATE OR REPLACE FUNCTION pgland.poll_sessions(wait_limit interval, OUT is_needed boolean, OUT is_quiet boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
@@ -55,6 +56,8 @@ BEGIN
     array_agg(pid) FILTER (WHERE is_service AND application_name = 'pgland_landing') AS control_pids,
     array_agg(pid) FILTER (WHERE is_waiter AND wait_event IN ('relation', 'object', 'advisory')) AS waiter_pids,
     array_agg(pid) FILTER (WHERE is_waiter AND wait_event = 'transactionid') AS row_waiter_pids,
+    bool_and((state = 'idle' AND state_change < clock_timestamp() - interval '1s') IS TRUE)
+      FILTER (WHERE is_runner OR is_service AND application_name = 'pgland_landing') AS are_idle,
     bool_or(is_service AND application_name = 'pgland_session_watchdog' AND state = 'active' AND query_start > statement_timestamp()
       AND starts_with(query, 'CALL')) AS has_successor
   INTO found_sessions
@@ -72,20 +75,25 @@ BEGIN
       PERFORM pgland.terminate_blocking_sessions(runner_pids, found_sessions.control_pids, found_sessions.waiter_pids, wait_limit);
     END IF;
   END IF;
-  RETURN coalesce(found_sessions.runner_pids, found_sessions.control_pids) IS NOT NULL AND found_sessions.has_successor IS NOT TRUE;
+  is_needed := found_sessions.are_idle IS NOT NULL AND found_sessions.has_successor IS NOT TRUE;
+  is_quiet := found_sessions.are_idle IS NULL OR found_sessions.are_idle AND found_sessions.waiter_pids IS NULL;
 END $$;
 
 -- Polls for a second, and then for as long as it is needed. It outlasts its client, because it sends
 -- nothing and ignores the cancellation that a client sends when its connection fails. The commits keep
 -- it from holding a snapshot.
+--
+-- A wait that begins after a quiet poll needs no action for wait_limit, so the next poll can be that late.
 CREATE OR REPLACE PROCEDURE pgland.watch_sessions(wait_limit interval, poll_interval interval) LANGUAGE plpgsql AS $$
 DECLARE
   ends_at timestamptz := pg_catalog.clock_timestamp() OPERATOR(pg_catalog.+) '1s'::pg_catalog.interval;
+  polled record;
 BEGIN
   LOOP
     BEGIN
-      EXIT WHEN NOT pgland.poll_sessions(wait_limit) AND pg_catalog.clock_timestamp() OPERATOR(pg_catalog.>) ends_at;
-      PERFORM pg_catalog.pg_sleep_for(poll_interval);
+      polled := pgland.poll_sessions(wait_limit);
+      EXIT WHEN NOT polled.is_needed AND pg_catalog.clock_timestamp() OPERATOR(pg_catalog.>) ends_at;
+      PERFORM pg_catalog.pg_sleep_for(CASE WHEN polled.is_quiet THEN LEAST(wait_limit, '100ms') ELSE poll_interval END);
     EXCEPTION WHEN query_canceled THEN
       ends_at := '-infinity';
       PERFORM pg_catalog.pg_advisory_unlock_all();
