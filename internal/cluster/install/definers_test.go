@@ -58,7 +58,7 @@ var (
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_event_triggers_by_default pgland.has_landed
 		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.choose_chunk_size pgland.find_capture_table pgland.format_typed_chunk pgland.has_only_stamps pgland.list_captured_leaves pgland.list_typed_captures
-		pgland.list_row_versions pgland.list_sequence_positions pgland.raise_violation pgland.read_images pgland.read_many_images
+		pgland.list_row_versions pgland.list_sequence_positions pgland.list_unarmed_committers pgland.raise_violation pgland.read_images pgland.read_many_images
 		pgland.register_write pgland.report_keyless_write pgland.request_sequence_position pgland.request_trigger_round
 		pgland_shadow.compress_wal pgland_shadow.loosen_workspace_dependencies pgland_shadow.reject_old_export
 		pgland_shadow.reject_old_snapshot pgland_shadow.require_mirror`)
