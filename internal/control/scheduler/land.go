@@ -170,21 +170,10 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		if ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
 			return err
 		}
-		if errors.Is(err, primaryload.ErrReplicationLag) {
-			continue // waitForTurn reports the cause. That wait is no contention.
-		}
-		if errors.Is(err, landing.ErrUnarmedWriter) {
-			err = j.waitForUnarmedWriters(ctx, err)
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		if sqlstate.GetCode(err) == sqlstate.Paused {
-			err = j.waitForResume(ctx, current)
-			if err != nil {
-				return err
-			}
+		hasWaited, waitError := j.waitForObstacle(ctx, current, err)
+		if waitError != nil {
+			return waitError
+		} else if hasWaited {
 			continue
 		}
 
@@ -215,13 +204,21 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 	}
 }
 
-// waitForUnarmedWriters delays no other proposal, and does not count as contention.
-func (j *landingJob) waitForUnarmedWriters(ctx context.Context, cause error) error {
-	err := j.saveProgress(ctx, store.Update{Progress: "waiting: " + cause.Error()})
-	if err != nil {
-		return err
+// waitForObstacle handles the causes of attemptError that do not count as contention, and reports whether it has one.
+func (j *landingJob) waitForObstacle(ctx context.Context, current *workspaces, attemptError error) (hasWaited bool, err error) {
+	switch {
+	case errors.Is(attemptError, primaryload.ErrReplicationLag):
+		return true, nil // waitForTurn waits, and reports the cause.
+	case sqlstate.GetCode(attemptError) == sqlstate.Paused:
+		return true, j.waitForResume(ctx, current)
+	case errors.Is(attemptError, landing.ErrUnarmedWriter):
+		err = j.saveProgress(ctx, store.Update{Progress: "waiting: " + attemptError.Error()})
+		if err == nil {
+			err = j.lander.WaitForArmedGate(ctx, maxUnarmedWriterWait)
+		}
+		return true, err
 	}
-	return j.lander.WaitForArmedGate(ctx, maxUnarmedWriterWait)
+	return false, nil
 }
 
 // saveRetry applies update, which has the failed attempt, and announces the next one.
