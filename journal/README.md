@@ -21,6 +21,7 @@ Each file records one design decision: the problem, every option with its measur
 - [declarations](declarations.md): Declarations
 - [design-review](design-review.md): Design review
 - [differential-test](differential-test.md): The differential test
+- [private-columns](private-columns.md): Private columns
 - [extensions](extensions.md): Extensions, C triggers and skipped triggers
 - [fault-audit-first](fault-audit-first.md): The first fault audit
 - [fault-audit](fault-audit.md): The fault audit

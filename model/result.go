@@ -45,8 +45,12 @@ type TableResult struct {
 	Deleted  int64  `json:"deleted"`
 	// Columns gives the order of the columns in Samples.
 	Columns []string `json:"columns,omitempty"`
-	// Samples includes each operation that occurs, with excerpts of long values. It
-	// is empty if the proposal's role cannot read all of the table.
+	// ColumnNumbers has the attnum of each of Columns. It is stored, and omitted from responses.
+	ColumnNumbers []int `json:"column_numbers,omitempty" hidden:"true"`
+	// HiddenColumns are left out of Columns and Samples, because the viewer's role cannot read them.
+	HiddenColumns []string `json:"hidden_columns,omitempty"`
+	// Samples includes each operation that occurs, with excerpts of long values. It is empty
+	// if the viewer's role can read no column of the table, or if row security applies to it.
 	Samples []RowChange `json:"samples,omitempty"`
 }
 

@@ -23,8 +23,10 @@ type RowPage struct {
 	Rows  []RowWrite `json:"rows"`
 	// Columns gives the order of the columns of each table in Rows.
 	Columns map[string][]string `json:"columns"`
-	// HiddenTables are left out, because the proposal's role cannot read all of them.
+	// HiddenTables are left out, because the viewer's role can read none of their columns, or not every row.
 	HiddenTables []string `json:"hidden_tables,omitempty"`
+	// HiddenColumns has, for each other table, the columns that the viewer's role cannot read.
+	HiddenColumns map[string][]string `json:"hidden_columns,omitempty"`
 	// NextCursor requests the following page. It is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
 }

@@ -54,7 +54,7 @@ var (
 	// publicDefiners reach only the caller's own session or execution, or versions, counts and states that hold no row value.
 	publicDefiners = strings.Fields(`
 		pgland.apply_privileged_setting pgland.can_read_many_images pgland.compute_settings_digest pgland.count_deferrable_writes
-		pgland.capture_row pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default pgland.list_declarations
+		pgland.capture_row pgland.list_granted_fields pgland.count_row_writes pgland.find_restore_cause pgland.has_serializable_default pgland.list_declarations
 		pgland.get_database_identity pgland.get_object_version pgland.get_schema_version pgland.get_session_version pgland.has_event_triggers_by_default pgland.has_landed
 		pgland.is_rehearsal pgland.list_function_commands pgland.list_login_settings pgland.list_pending_objects pgland.list_readable_tables pgland.list_returned_sequences
 		pgland.choose_chunk_size pgland.find_capture_table pgland.format_typed_chunk pgland.has_only_stamps pgland.list_captured_leaves pgland.list_typed_captures

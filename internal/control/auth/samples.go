@@ -3,51 +3,75 @@ package auth
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
 
-// RemoveUnreadableSamples removes the sample rows, keys and values of each table that the
-// proposal's role cannot now read in full. An execution reports only what the role
-// can read then, so this applies later revocations and row security to the history.
-func RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
-	var tables []stageTable
-	var removals [][]func()
+// RemoveUnreadableSamples removes from proposal the sample rows, columns and keys that the principal cannot now read.
+// Samples are stored whatever the author's privileges are, so every response that has a result needs this call.
+func (p *Principal) RemoveUnreadableSamples(ctx context.Context, database catalog.Querier, proposal *model.Proposal) error {
+	var tables []StageTable
+	var removals [][]func(TableAccess)
 	for _, stage := range []model.Stage{model.StageRehearsal, model.StageLanding} {
-		for name, functions := range listRemovals(proposal, stage) {
-			tables = append(tables, stageTable{stage, name})
+		for name, functions := range listRemovals(proposal, stage, p.Role) {
+			tables = append(tables, StageTable{stage, name})
 			removals = append(removals, functions)
 		}
 	}
-	areReadable, err := checkTableAccess(ctx, database, proposal, tables)
-	for index, isReadable := range areReadable {
-		if !isReadable {
-			for _, removeValues := range removals[index] {
-				removeValues()
-			}
+	accesses, err := p.ListTableAccess(ctx, database, proposal, tables)
+	for index, access := range accesses {
+		for _, removeValues := range removals[index] {
+			removeValues(access)
 		}
 	}
 	return err
+}
+
+func filterSamples(table *model.TableResult, access TableAccess) {
+	hiddenColumns := access.ListHiddenColumns(table.Columns, table.ColumnNumbers)
+	table.ColumnNumbers = nil
+	if !access.IsComplete && len(hiddenColumns) == len(table.Columns) {
+		table.Samples = nil
+		table.Columns = nil
+		return
+	}
+	isHidden := func(column string) bool { return slices.Contains(hiddenColumns, column) }
+	table.HiddenColumns = hiddenColumns
+	table.Columns = slices.DeleteFunc(table.Columns, isHidden)
+	for _, sample := range table.Samples {
+		for _, row := range []model.Row{sample.Before, sample.After} {
+			maps.DeleteFunc(row, func(column string, _ *string) bool { return isHidden(column) })
+		}
+	}
 }
 
 func describeHiddenDetails(role, table string) string {
 	return fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", role, table)
 }
 
-// listRemovals returns, by the table's qualified name, functions that remove its values from proposal:
+// listRemovals returns, by the table's qualified name, functions that remove its unreadable values from proposal:
 // those of the verdict's result for StageLanding, and all others for StageRehearsal. A refusal can quote the first rehearsal.
-func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func() {
-	removals := map[string][]func(){}
+func listRemovals(proposal *model.Proposal, stage model.Stage, viewerRole string) map[string][]func(TableAccess) {
+	removals := map[string][]func(TableAccess){}
 	add := func(table string, valueCount int, removeValues func()) {
-		if table != "" && valueCount > 0 {
-			removals[table] = append(removals[table], removeValues)
+		if table == "" || valueCount == 0 {
+			return
 		}
+		removals[table] = append(removals[table], func(access TableAccess) {
+			if !access.IsComplete {
+				removeValues()
+			}
+		})
 	}
 	addResult := func(result *model.Result) {
 		for index := 0; result != nil && index < len(result.Tables); index++ {
 			table := &result.Tables[index]
-			add(table.Table, len(table.Samples), func() { table.Samples, table.Columns = nil, nil })
+			if len(table.Samples) > 0 {
+				removals[table.Table] = append(removals[table.Table], func(access TableAccess) { filterSamples(table, access) })
+			}
 		}
 	}
 	if stage == model.StageLanding {
@@ -72,48 +96,8 @@ func listRemovals(proposal *model.Proposal, stage model.Stage) map[string][]func
 		refusal := proposal.Verdict.Refusal
 		add(refusal.Table, len(refusal.Keys), func() {
 			refusal.Keys = nil
-			refusal.Message = describeHiddenDetails(proposal.Role, refusal.Table)
+			refusal.Message = describeHiddenDetails(viewerRole, refusal.Table)
 		})
 	}
 	return removals
-}
-
-// ListReadableTables returns those of the qualified names of which the proposal's role can now read every
-// row and column. It omits a name that meant another table in a rehearsal: in the last one for StageLanding, and otherwise in any.
-func ListReadableTables(ctx context.Context, database catalog.Querier, proposal *model.Proposal, stage model.Stage, names []string) (readableNames []string, err error) {
-	var tables []stageTable
-	for _, name := range names {
-		tables = append(tables, stageTable{stage, name})
-	}
-	areReadable, err := checkTableAccess(ctx, database, proposal, tables)
-	for index, isReadable := range areReadable {
-		if isReadable {
-			readableNames = append(readableNames, names[index])
-		}
-	}
-	return readableNames, err
-}
-
-// stageTable is the qualified name of a table in the values of one stage.
-type stageTable struct {
-	stage model.Stage
-	name  string
-}
-
-// checkTableAccess returns for each of tables whether [ListReadableTables] includes it.
-func checkTableAccess(ctx context.Context, database catalog.Querier, proposal *model.Proposal, tables []stageTable) (areReadable []bool, err error) {
-	if len(tables) == 0 {
-		return nil, nil
-	}
-	var names []string
-	var areLanded []bool
-	for _, table := range tables {
-		names = append(names, table.name)
-		areLanded = append(areLanded, table.stage == model.StageLanding)
-	}
-	err = database.QueryRow(ctx, `SELECT pgland.check_table_access($1, $2, $3, $4)`, proposal.ID, proposal.Role, names, areLanded).Scan(&areReadable)
-	if err != nil {
-		return nil, fmt.Errorf("check the privileges on sampled tables: %w", err)
-	}
-	return areReadable, nil
 }

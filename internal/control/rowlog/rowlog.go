@@ -20,9 +20,11 @@ type Table struct {
 	Columns []string
 	// Key is empty for a keyless table.
 	Key []string
-	// IsReadable is false if the proposal's role could not read all of the table.
-	// Its records are then empty.
+	// IsReadable is false if the records are empty. Up to schema version 48, that was stored
+	// for a table that the proposal's role could not read in full.
 	IsReadable bool
+	// HiddenColumns are those that the viewer cannot read. They are not stored.
+	HiddenColumns []string `json:"-"`
 	// OID is that of the root table, and ColumnNumbers has its attnum for each of Columns. They
 	// tell a table or a column from a later one with its name. Schema version 28 stored neither.
 	OID           uint32 `json:",omitempty"`
@@ -71,7 +73,7 @@ func (w Write) Parse() (change model.RowChange, err error) {
 	if err == nil {
 		change.After, err = ParseRecord(w.Table.Columns, w.After)
 	}
-	for _, column := range w.Table.VirtualColumns {
+	for _, column := range slices.Concat(w.Table.VirtualColumns, w.Table.HiddenColumns) {
 		delete(change.Before, column)
 		delete(change.After, column)
 	}
@@ -80,7 +82,9 @@ func (w Write) Parse() (change model.RowChange, err error) {
 
 // ListParsedColumns returns the columns of the rows from Write.Parse.
 func (t *Table) ListParsedColumns() []string {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(column string) bool { return slices.Contains(t.VirtualColumns, column) })
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(column string) bool {
+		return slices.Contains(t.VirtualColumns, column) || slices.Contains(t.HiddenColumns, column)
+	})
 }
 
 // ParseRecord parses record_out's text for a row with these columns. It returns nil for nil.

@@ -56,6 +56,9 @@ func (t *Table) parseTerm(element string) searchTerm {
 	normalize := func(name string) string { return "." + strings.ToLower(strings.ReplaceAll(name, `"`, "")) }
 	suffix := normalize(strings.Trim(name, ` '`))
 	for _, column := range t.Columns {
+		if slices.Contains(t.HiddenColumns, column) {
+			continue
+		}
 		if strings.HasSuffix(normalize(t.Name+"."+column), suffix) {
 			return searchTerm{column: column, value: value}
 		}

@@ -39,6 +39,8 @@ type Submission struct {
 	DriftMaxCount int64
 	// HasRowValues makes Source expire with the proposal's other row values.
 	HasRowValues bool
+	// IsErasure is true for a file with an erasure directive.
+	IsErasure bool
 	// IsSeries is true for a file with a batch directive.
 	IsSeries bool
 	// AfterID, unless it is empty, is the proposal that must land first.
@@ -89,6 +91,9 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
 		submission.RevertsID, submission.MaxOpenPerSubmitter, submission.ActsFor)
 	queueReferences(batch, newID, submission)
+	if submission.IsErasure {
+		batch.Queue(`INSERT INTO pgland.erasures SELECT id FROM pgland.proposals WHERE id = $1`, newID)
+	}
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5 AND coalesce(change_key, '') = $8), false),
 		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed'),

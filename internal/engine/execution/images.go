@@ -116,10 +116,13 @@ func (p *Program) usesBaseColumns(table *catalog.Table) bool {
 // FormatImage returns the FROM item for a table's old or new rows, as of the
 // writes after capture number afterNumber.
 func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int64) string {
+	if granted := table.GrantedColumns; granted != nil {
+		return fmt.Sprintf("(SELECT * FROM pgland.read_granted_rows(%d, '{%s}', %t, %d) AS image (%s) LIMIT pgland.count_row_writes(%[1]d, %[4]d))",
+			table.OID, joinNumbers(granted.Numbers), isOld, afterNumber, granted.Definitions)
+	}
 	if base := table.BaseColumns; p.usesBaseColumns(table) {
-		typeList := strings.ReplaceAll(strings.Trim(fmt.Sprint(base.TypeOIDs), "[]"), " ", ",")
 		return fmt.Sprintf("(SELECT * FROM pgland.read_base_rows(%d, '{%s}', %t, %d) AS image (%s) LIMIT pgland.count_row_writes(%[1]d, %[4]d))",
-			table.OID, typeList, isOld, afterNumber, base.Definitions)
+			table.OID, joinNumbers(base.TypeOIDs), isOld, afterNumber, base.Definitions)
 	}
 	// Unlike read_rows, the cast parses the rows under the session's settings. Without OFFSET,
 	// the planner would see fields in place of columns, and conditions on those reduce no outer join.
@@ -128,6 +131,10 @@ func (p *Program) FormatImage(table *catalog.Table, isOld bool, afterNumber int6
 	}
 	return fmt.Sprintf("(SELECT * FROM pgland.read_rows(NULL::%s, %t, %[3]d) LIMIT pgland.count_row_writes(%[4]d, %[3]d))",
 		table.QualifiedName, isOld, afterNumber, table.OID)
+}
+
+func joinNumbers[Number int | uint32](numbers []Number) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(numbers), "[]"), " ", ",")
 }
 
 // hasUniformImages reports whether every captured row of table is a complete

@@ -117,12 +117,12 @@ func TestGrantOnADisabledFunctionSucceedsAfterTheLanding(t *testing.T) {
 	assert.Equal(t, expected, pgtest.QueryValue[string](t, admin, catalogsSQL))
 }
 
-func TestReportOmitsRowsOfASchemaThatTheRoleCannotUse(t *testing.T) {
+func TestTableOfASchemaThatTheRoleCannotUseIsNotReadable(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `RESET ROLE; CREATE SCHEMA private; CREATE TABLE private.keys (secret text); GRANT ALL ON private.keys TO app;
 		CREATE PROCEDURE add_key() SECURITY DEFINER LANGUAGE sql AS $$ INSERT INTO private.keys VALUES (random()) $$`)
 	rehearsed := rehearseSource(t, connectRunner(t, database), `CALL add_key()`)
-	assert.Equal(t, []model.TableResult{{Table: "private.keys", Inserted: 1}}, rehearsed.Result.Tables)
+	assert.EqualValues(t, 1, rehearsed.Result.CountWrites())
 	assert.Empty(t, rehearsed.Evidence.ReadableTables)
 }
 

@@ -101,7 +101,7 @@ func (p *Program) bindQueries() (err error) {
 		bound := p.steps[step]
 		bound.imageTables = nil
 		bound.sql, err = p.formatQuery(step, func(table *catalog.Table, isOld bool) string {
-			if p.isSmall(table.OID) || p.usesBaseColumns(table) || !hasSeveralRelations(p.GetQuery(step)) {
+			if p.isSmall(table.OID) || p.usesBaseColumns(table) || table.GrantedColumns != nil || !hasSeveralRelations(p.GetQuery(step)) {
 				return p.FormatImage(table, isOld, 0)
 			}
 			image := imageTable{table, isOld}

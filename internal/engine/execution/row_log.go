@@ -21,7 +21,7 @@ func (t *Transaction) QueueRowLog(batch *pgx.Batch, proposalID string) {
 		return
 	}
 	writes := t.capture.keptWrites[t.capture.storedWriteCount:]
-	t.QueueRows(batch, proposalID, t.program.convertWrites(writes, t.capture.isReadable))
+	t.QueueRows(batch, proposalID, t.program.convertWrites(writes))
 	t.capture.storedWriteCount = len(t.capture.keptWrites)
 }
 
@@ -38,9 +38,9 @@ func (t *Transaction) CountUnstoredWrites() int {
 	return len(t.capture.keptWrites) - t.capture.storedWriteCount
 }
 
-// EncryptRowLog returns the contents of pgland.row_chunks for writes. isReadable is Outcome.IsReadable.
-func (p *Program) EncryptRowLog(cipher *encryption.Cipher, writes []RowWrite, isReadable map[uint32]bool, rehearsed rowlog.Dictionary) [][]byte {
-	return encryptWrites(cipher, p.convertWrites(writes, isReadable), rehearsed)
+// EncryptRowLog returns the contents of pgland.row_chunks for writes.
+func (p *Program) EncryptRowLog(cipher *encryption.Cipher, writes []RowWrite, rehearsed rowlog.Dictionary) [][]byte {
+	return encryptWrites(cipher, p.convertWrites(writes), rehearsed)
 }
 
 func encryptWrites(cipher *encryption.Cipher, writes []rowlog.Write, rehearsed rowlog.Dictionary) (chunks [][]byte) {
@@ -55,8 +55,8 @@ func encryptWrites(cipher *encryption.Cipher, writes []rowlog.Write, rehearsed r
 }
 
 // DescribeLoggedTable returns the description of the stored records of leaf, whose root table is root.
-func DescribeLoggedTable(root, leaf *catalog.Table, isReadable bool) *rowlog.Table {
-	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: isReadable, OID: root.OID, FileNode: leaf.FileNode}
+func DescribeLoggedTable(root, leaf *catalog.Table) *rowlog.Table {
+	table := &rowlog.Table{Name: root.QualifiedName, Columns: leaf.ListColumnNames(), Key: root.Key, IsReadable: true, OID: root.OID, FileNode: leaf.FileNode}
 	for _, column := range leaf.Columns {
 		table.ColumnNumbers = append(table.ColumnNumbers, root.Columns[root.FindColumn(column.Name)].Number)
 		table.ColumnTypes = append(table.ColumnTypes, rowlog.DescribeType(column.TypeOID, column.TypeName, column.TypeMembers))
@@ -68,14 +68,14 @@ func DescribeLoggedTable(root, leaf *catalog.Table, isReadable bool) *rowlog.Tab
 	return table
 }
 
-func (p *Program) convertWrites(writes []RowWrite, isReadable map[uint32]bool) []rowlog.Write {
+func (p *Program) convertWrites(writes []RowWrite) []rowlog.Write {
 	converted := make([]rowlog.Write, len(writes))
 	tables := map[uint32]*rowlog.Table{}
 	statementIndex := footprint.InTrigger
 	for index, write := range writes {
 		table := tables[write.Table.OID]
 		if table == nil {
-			table = DescribeLoggedTable(p.Catalog.GetTable(write.Table.RootOID), write.Table, isReadable[write.Table.RootOID])
+			table = DescribeLoggedTable(p.Catalog.GetTable(write.Table.RootOID), write.Table)
 			tables[write.Table.OID] = table
 		}
 		stored := rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == footprint.InTrigger, Before: write.Before, After: write.After}

@@ -9,19 +9,19 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// recordSample ignores the role's privileges. The API removes what a viewer cannot read.
 func (t *Transaction) recordSample(root *catalog.Table, change model.RowChange) {
-	if !t.capture.isReadable[root.OID] {
-		return
-	}
 	result := t.capture.tables[root.OID]
 	change = model.RowChange{Before: maps.Clone(change.Before), After: maps.Clone(change.After)}
 	result.Columns = nil
+	result.ColumnNumbers = nil
 	for _, column := range root.Columns {
 		if column.IsVirtual { // A captured row does not have its value.
 			delete(change.Before, column.Name)
 			delete(change.After, column.Name)
 		} else {
 			result.Columns = append(result.Columns, column.Name)
+			result.ColumnNumbers = append(result.ColumnNumbers, column.Number)
 		}
 	}
 	result.Samples = addSample(result.Samples, change)

@@ -11,9 +11,10 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// VerifyTargets returns a *model.Refusal if the file has target directives, and result,
+// VerifyTargets returns a *model.Refusal if the file has target directives, and outcome,
 // which is that of the whole change, has a write that they do not allow.
-func (p *Program) VerifyTargets(result model.Result) error {
+func (p *Program) VerifyTargets(outcome Outcome) error {
+	result := outcome.Result
 	if len(p.File.Targets) == 0 {
 		return nil
 	}
@@ -44,21 +45,21 @@ func (p *Program) VerifyTargets(result model.Result) error {
 		return &model.Refusal{
 			Reason: model.ReasonCheckFailed, Line: target.Line, Table: written.Table,
 			Message: fmt.Sprintf("the change inserts %d, updates %d and deletes %d rows of table %s, %s%s",
-				written.Inserted, written.Updated, written.Deleted, written.Table, cause, p.formatSampleKeys(written)),
+				written.Inserted, written.Updated, written.Deleted, written.Table, cause, p.formatSampleKeys(written, outcome.IsReadable)),
 			Hint: "A trigger or a foreign key's action can make such writes. If they are right, add `-- pgland:target " + written.Table + "`.",
 		}
 	}
 	return nil
 }
 
-func (p *Program) formatSampleKeys(written model.TableResult) string {
+func (p *Program) formatSampleKeys(written model.TableResult, isReadable map[uint32]bool) string {
 	var root *catalog.Table
 	for _, table := range p.Catalog.Tables {
 		if table.QualifiedName == written.Table {
 			root = table
 		}
 	}
-	if root == nil || len(root.Key) == 0 || len(written.Samples) == 0 {
+	if root == nil || !isReadable[root.OID] || len(root.Key) == 0 || len(written.Samples) == 0 {
 		return ""
 	}
 	logged := rowlog.Table{Key: root.Key}

@@ -179,7 +179,7 @@ func (a *attempt) verifyOutcome() error {
 	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), outcome.CheckOverwrites()); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome.Result)); err != nil {
+	if err := cmp.Or(a.transaction.VerifyChecks(), a.program.VerifyTargets(outcome)); err != nil {
 		return err
 	}
 	return execution.CheckDrift(a.request.AuthorResult, outcome.Result, a.request.File.Drift)

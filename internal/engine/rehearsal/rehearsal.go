@@ -239,7 +239,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := rehearsal.refuseUnloggedReads(ctx, connection); err != nil {
 		return nil, err
 	}
-	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](cmp.Or(transaction.VerifyChecks(), program.VerifyTargets(outcome.Result)))
+	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](cmp.Or(transaction.VerifyChecks(), program.VerifyTargets(outcome)))
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
 	}

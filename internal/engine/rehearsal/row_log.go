@@ -9,5 +9,5 @@ func (r *Rehearsal) EncryptRowLog(cipher *encryption.Cipher) [][]byte {
 		r.Result.HasAllRows = false
 		return nil
 	}
-	return r.Program.EncryptRowLog(cipher, r.outcome.RowWrites, r.outcome.IsReadable, nil)
+	return r.Program.EncryptRowLog(cipher, r.outcome.RowWrites, nil)
 }

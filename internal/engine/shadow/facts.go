@@ -73,7 +73,7 @@ func (p *planner) addTable(ctx context.Context, t *table) error {
 		return nil
 	}
 	p.tables = append(p.tables, t)
-	t.loggedTable = execution.DescribeLoggedTable(t.Table, t.Table, true)
+	t.loggedTable = execution.DescribeLoggedTable(t.Table, t.Table)
 	err := t.checkProperties(ctx, p.connection, allowedProperties)
 	if err != nil {
 		return err

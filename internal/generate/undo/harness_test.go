@@ -88,11 +88,14 @@ func (f *fixture) commit(t require.TestingT, source string) (writes []rowlog.Wri
 	batch.Queue(`DISCARD TEMP`)
 	require.NoError(t, transaction.Send(ctx, batch))
 	outcome := transaction.GetOutcome()
-	for _, ciphertext := range rehearsed.Program.EncryptRowLog(f.cipher, outcome.RowWrites, outcome.IsReadable, nil) {
+	for _, ciphertext := range rehearsed.Program.EncryptRowLog(f.cipher, outcome.RowWrites, nil) {
 		chunk, err := f.cipher.Decrypt(ciphertext)
 		require.NoError(t, err)
 		writes, err = rowlog.DecodeChunk(writes, chunk, nil)
 		require.NoError(t, err)
+	}
+	for _, write := range writes {
+		write.Table.IsReadable = outcome.IsReadable[write.Table.OID] // As for a viewer with the proposal's role.
 	}
 	if len(writes) > 0 {
 		f.landings[writes[0].Table] = landing

@@ -115,7 +115,7 @@ func checkOwnWrites(landing Landing) error {
 		switch {
 		case write.IsFromTrigger:
 		case !write.Table.IsReadable:
-			return newError("its role cannot read every row of table %s, which it wrote", name)
+			return newError("it wrote table %s, of which your role cannot read every row and column, or whose rows were not stored", name)
 		case len(write.Table.Key) == 0 && landing.UnlinkedUndoIDs[name] != "":
 			return newError("proposal %s, a generated file of an earlier release, may have undone it, and table %s has no key that would show that; "+
 				"`pgland rows` prints the rows of both", landing.UnlinkedUndoIDs[name], name)

@@ -58,7 +58,7 @@ func (c *call) filterProposal(ctx context.Context, stored model.Proposal, err er
 	if err != nil {
 		return nil, err
 	}
-	if err := auth.RemoveUnreadableSamples(ctx, c.Pool, filtered); err != nil {
+	if err := c.principal.RemoveUnreadableSamples(ctx, c.Pool, filtered); err != nil {
 		return nil, err
 	}
 	explainUndoRefusal(filtered)

@@ -83,7 +83,7 @@ type rowLog struct {
 	writes []rowlog.Write
 }
 
-// readRowLog marks the tables that the proposal's role can no longer read as unreadable.
+// readRowLog marks the tables and the columns that the principal cannot read.
 func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log rowLog, err error) {
 	var result *model.Result
 	switch {
@@ -109,14 +109,41 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 	} else if err != nil {
 		return log, err
 	}
+	var tables []auth.StageTable
 	for _, table := range result.Tables {
+		tables = append(tables, auth.StageTable{Stage: log.stage, Name: table.Table})
 		log.tables = append(log.tables, table.Table)
 	}
-	readableTables, err := auth.ListReadableTables(ctx, c.Pool, &proposal, log.stage, log.tables)
+	accesses, err := c.principal.ListTableAccess(ctx, c.Pool, &proposal, tables)
+	accessByTable := map[string]auth.TableAccess{}
+	for index, access := range accesses {
+		accessByTable[log.tables[index]] = access
+	}
+	isMarked := map[*rowlog.Table]bool{}
 	for _, write := range log.writes {
-		write.Table.IsReadable = write.Table.IsReadable && slices.Contains(readableTables, write.Table.Name)
+		table := write.Table
+		if isMarked[table] {
+			continue
+		}
+		isMarked[table] = true
+		access := accessByTable[table.Name]
+		table.HiddenColumns = access.ListHiddenColumns(table.Columns, table.ColumnNumbers)
+		table.IsReadable = table.IsReadable && (access.IsComplete || len(table.HiddenColumns) < len(table.Columns))
 	}
 	return log, err
+}
+
+// removePartlyReadableRows empties the records of each table of which the principal cannot read all columns.
+func (l rowLog) removePartlyReadableRows() {
+	for index := range l.writes {
+		write := &l.writes[index]
+		write.Table.IsReadable = write.Table.IsReadable && len(write.Table.HiddenColumns) == 0
+		for _, record := range []**string{&write.Before, &write.After} {
+			if *record != nil && !write.Table.IsReadable {
+				*record = new("")
+			}
+		}
+	}
 }
 
 func newSeriesRowsProblem(id string) error {
@@ -163,7 +190,7 @@ func matchesTable(qualifiedName, name string) bool {
 }
 
 func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*model.RowPage, error) {
-	page := &model.RowPage{Stage: l.stage, Rows: []model.RowWrite{}, Columns: map[string][]string{}}
+	page := &model.RowPage{Stage: l.stage, Rows: []model.RowWrite{}, Columns: map[string][]string{}, HiddenColumns: map[string][]string{}}
 	var searchedTables []*rowlog.Table
 	for index, write := range l.writes {
 		table := write.Table
@@ -176,6 +203,9 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 		}
 		if !slices.Contains(searchedTables, table) {
 			searchedTables = append(searchedTables, table)
+		}
+		if len(table.HiddenColumns) > 0 {
+			page.HiddenColumns[table.Name] = table.HiddenColumns
 		}
 		change, err := write.Parse()
 		switch {
@@ -209,7 +239,7 @@ func checkSearchedColumns(tables []*rowlog.Table, key string) error {
 		columns = append(columns, table.ListParsedColumns()...)
 	}
 	slices.Sort(columns)
-	return newProblem(model.ErrorInvalidRequest, "no written table has a column %.200q, and no row has that key", unknownColumn).
+	return newProblem(model.ErrorInvalidRequest, "no written table has a column %.200q that you can read, and no row has that key", unknownColumn).
 		setHint("The columns are: " + strings.Join(slices.Compact(columns), ", ") + ".")
 }
 

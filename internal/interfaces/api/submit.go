@@ -95,6 +95,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
 		RevertsID: file.RevertsID, ChangeKey: input.ChangeKey, CanCancel: current.principal.HasScope(auth.ScopeCancel), TicketURL: input.TicketURL,
+		IsErasure:           file.IsErasure,
 		MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal,
 	})
 	switch {

@@ -27,6 +27,7 @@ func getUndo(ctx context.Context, current *call, input *RowLogInput) (*model.Und
 	if err != nil {
 		return nil, err
 	}
+	log.removePartlyReadableRows()
 	if proposal.RevertedByID != "" {
 		return nil, newRevertedProblem(proposal)
 	}

@@ -33,7 +33,10 @@ func newRowsCommand() *cobra.Command {
 			return err
 		}
 		for _, table := range rows.HiddenTables {
-			command.PrintErrf("The rows of %s are left out, because the proposal's role cannot read all of that table.\n", report.Escape(table))
+			command.PrintErrf("The rows of %s are left out, because your role cannot read all of them.\n", report.Escape(table))
+		}
+		for table, columns := range rows.HiddenColumns {
+			command.PrintErrf("%s: %s\n", report.Escape(table), report.DescribeHiddenColumns(columns))
 		}
 		if *isCSV {
 			return printRowsCSV(command, api, arguments[0], filter)

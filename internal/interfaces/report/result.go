@@ -36,6 +36,9 @@ func writeResult(output io.Writer, headings resultHeadings, result, baseline *mo
 		}
 		fmt.Fprintln(output)
 		writeSamples(output, "    ", table.Columns, table.Samples)
+		if len(table.HiddenColumns) > 0 {
+			fmt.Fprintf(output, "    %s\n", DescribeHiddenColumns(table.HiddenColumns))
+		}
 	}
 	if len(result.Objects) > 0 {
 		fmt.Fprint(output, "\nOther changes, which no undo reverts\n")

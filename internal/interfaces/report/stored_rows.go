@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -47,13 +48,18 @@ func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	}
 }
 
-// writeHiddenTableWarnings names the tables whose rows are not stored, and which therefore have no samples.
+// writeHiddenTableWarnings names the tables that the viewer cannot read in full.
 func writeHiddenTableWarnings(output io.Writer, tables []model.TableResult) {
 	for _, table := range tables {
-		if len(table.Samples) == 0 {
-			fmt.Fprintf(output, "\nWARNING: no undo is possible, because the role cannot read every row of %s, unless only triggers write it.\n", Escape(table.Table))
+		if len(table.Samples) == 0 || len(table.HiddenColumns) > 0 {
+			fmt.Fprintf(output, "\nYour role cannot read all of %s. Unless only triggers write it, an undo needs a role that can.\n", Escape(table.Table))
 		}
 	}
+}
+
+// DescribeHiddenColumns returns the notice for columns that a viewer cannot read.
+func DescribeHiddenColumns(columns []string) string {
+	return "Hidden from your role: " + Escape(strings.Join(columns, ", "))
 }
 
 // WriteRowPage writes the row writes of page, table by table.

@@ -44,7 +44,7 @@ UPDATE accounts SET holder = trim(holder) WHERE id = 3; INSERT INTO ledger (acco
 -- pgland:effect webhook
 SELECT 'k' AS idempotency_key, '{"subject": "s", "body": "b", "amount": "100"}'::jsonb AS payload;`}).ID
 	f.openPage("/proposals/" + id)
-	f.waitForText("LiU+0020", `"amount": "100"`, "the role cannot read every row of public.secrets")
+	f.waitForText("LiU+0020", `"amount": "100"`, "Your role cannot read all of public.secrets")
 	f.submitFilter("/proposals/"+id+"/rows", "key", " Account_ID = '3' ")
 	f.waitForText("public.ledger")
 	f.submitFilter("/", "title", "Trim a name ")

@@ -30,6 +30,7 @@ SELECT pgland.escape_text(json_build_object(
       ARRAY(SELECT {column_version} FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum) AS column_versions,
       c.relfilenode::bigint AS file_node,
       pgland.describe_base_columns(c.oid, unvalidated_types.oids, unvalidated_types.base_oids) AS base_columns,
+      CASE WHEN NOT has_table_privilege(c.oid, 'SELECT') AND has_any_column_privilege(c.oid, 'SELECT') THEN pgland.describe_granted_columns(c.oid) END AS granted_columns,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i
         WHERE i.indrelid = c.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL

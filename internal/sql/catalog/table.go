@@ -46,6 +46,8 @@ type Table struct {
 	FileNode uint32 `json:"file_node"`
 	// BaseColumns is nil unless a column has a domain with a NOT VALID constraint.
 	BaseColumns *BaseColumns `json:"base_columns,omitempty"`
+	// GrantedColumns is nil unless the role that loaded the catalog has the privilege SELECT by column.
+	GrantedColumns *GrantedColumns `json:"granted_columns,omitempty"`
 	// Key names the columns of the primary key, else of a unique index on NOT
 	// NULL columns. It is empty for a keyless table.
 	Key []string `json:"key"`
@@ -69,6 +71,13 @@ type BaseColumns struct {
 	// Definitions is a column definition list with qualified names.
 	Definitions string   `json:"definitions"`
 	TypeOIDs    []uint32 `json:"type_oids"`
+}
+
+// GrantedColumns lists the columns of a table that a role can read.
+type GrantedColumns struct {
+	// Definitions is a column definition list with qualified names.
+	Definitions string `json:"definitions"`
+	Numbers     []int  `json:"numbers"`
 }
 
 // Column describes one column.

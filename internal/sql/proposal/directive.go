@@ -22,6 +22,7 @@ const (
 	directiveBatch     = "batch"
 	directiveTarget    = "target"
 	directiveReverts   = "reverts"
+	directiveErasure   = "erasure"
 	directiveAccept    = "accept"
 
 	directiveSkipTrigger     = "skip-trigger"
@@ -32,7 +33,7 @@ const (
 
 var directiveNames = []string{
 	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
-	directiveReverts, directiveAccept, directiveLockIndependent, directiveSkipTrigger,
+	directiveReverts, directiveAccept, directiveLockIndependent, directiveSkipTrigger, directiveErasure,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.
@@ -127,11 +128,12 @@ func (p *fileParser) setTitle(found directive) error {
 	return nil
 }
 
-func (p *fileParser) setLockIndependent(found directive) error {
+// setFlag applies a directive without an argument.
+func setFlag(flag *bool, found directive) error {
 	if found.argument != "" {
 		return newError(found.line, "pgland:%s takes no argument, found %.80q", found.name, found.argument)
 	}
-	p.file.IsLockIndependent = true
+	*flag = true
 	return nil
 }
 

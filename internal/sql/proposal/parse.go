@@ -175,7 +175,9 @@ func (p *fileParser) splitSections() ([]section, error) {
 		case directiveOverwrite:
 			err = p.addOverwrite(found)
 		case directiveLockIndependent:
-			err = p.setLockIndependent(found)
+			err = setFlag(&p.file.IsLockIndependent, found)
+		case directiveErasure:
+			err = setFlag(&p.file.IsErasure, found)
 		case directiveSkipTrigger:
 			err = p.addSkippedTrigger(found)
 		case directiveBatch:

@@ -67,6 +67,8 @@ type File struct {
 	RevertsID string
 	// IsLockIndependent is true if the author asserts that no use of SKIP LOCKED, NOWAIT or lock_timeout changes the result.
 	IsLockIndependent bool
+	// IsErasure is true if pgland must keep no row value and no file once the proposal's effects are delivered.
+	IsErasure bool
 	// SkippedTriggers do not fire for the proposal's writes.
 	SkippedTriggers []SkippedTrigger
 	// Batch is nil unless the file lands as a series.

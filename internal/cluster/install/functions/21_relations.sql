@@ -30,6 +30,13 @@ BEGIN
            OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE'))));
 END $$;
 
+-- can_role_read_table without the privilege SELECT, which can also be granted by column.
+CREATE OR REPLACE FUNCTION pgland.can_role_see_all_rows(reader oid, target oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (
+  SELECT FROM pg_roles r, pg_class c
+  WHERE r.oid = reader AND c.oid = target AND has_schema_privilege(r.oid, c.relnamespace, 'USAGE')
+    AND (NOT c.relrowsecurity OR r.rolbypassrls OR (NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE'))));
+
 -- can_role_read_table for the role of the current execution.
 CREATE OR REPLACE FUNCTION pgland.can_read_table(target oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$

@@ -1,17 +1,32 @@
--- Returns for each of qualified_names whether reader can now read every row and column of that table. It is false for a name
--- that meant another table in a rehearsal of proposal: in the last one if its element of are_landed is true, and otherwise in any.
-CREATE OR REPLACE FUNCTION pgland.check_table_access(proposal text, reader name, qualified_names text[], are_landed boolean[]) RETURNS boolean[]
+-- Returns an auth.TableAccess for what the roles readers can together read of every row of target.
+CREATE OR REPLACE FUNCTION pgland.describe_column_access(readers oid[], target oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF EXISTS (SELECT FROM unnest(readers) reader WHERE pgland.can_role_read_table(reader, target)) THEN
+    RETURN '{"is_complete": true}';
+  END IF;
+  RETURN jsonb_build_object('column_numbers', (
+    SELECT jsonb_object_agg(attname, attnum) FROM unnest(readers) reader, pg_attribute
+    WHERE attrelid = target AND attnum > 0 AND pgland.can_role_see_all_rows(reader, target) AND has_column_privilege(reader, target, attnum, 'SELECT')));
+END $$;
+
+-- Returns for each of qualified_names what viewer can now read of that table, also by SET ROLE to proposal_role. It grants nothing
+-- for a name that meant another table in a rehearsal of proposal: in the last one if its element of are_landed is true, and otherwise in any.
+CREATE OR REPLACE FUNCTION pgland.list_table_access(proposal text, proposal_role name, viewer name, qualified_names text[], are_landed boolean[]) RETURNS jsonb[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  reader_oid oid := to_regrole(quote_ident(reader));
+  viewer_oid oid := to_regrole(quote_ident(viewer));
+  role_oid oid := to_regrole(quote_ident(proposal_role));
+  readers oid[] := CASE WHEN role_oid <> viewer_oid AND pg_has_role(viewer_oid, role_oid, 'SET') THEN ARRAY[viewer_oid, role_oid] ELSE ARRAY[viewer_oid] END;
 BEGIN
   RETURN ARRAY(
     WITH rehearsed AS MATERIALIZED (
       SELECT number, report -> 'table_oids' AS table_oids, report ->> 'database_identity' AS identity FROM pgland.rehearsals WHERE proposal_id = proposal)
-    SELECT pgland.can_role_read_table(reader_oid, table_oid) AND NOT EXISTS (
+    SELECT CASE WHEN EXISTS (
       SELECT FROM rehearsed
       WHERE CASE WHEN table_oids ? name AND (table_oids ->> name)::oid IS DISTINCT FROM table_oid
                  THEN (NOT is_landed OR number = (SELECT max(number) FROM rehearsed)) AND identity = pgland.get_database_identity() END)
+      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid) END
     FROM unnest(qualified_names, are_landed) WITH ORDINALITY listed (name, is_landed, position), pgland.find_table_oid(name) table_oid
     ORDER BY position);
 END $$;

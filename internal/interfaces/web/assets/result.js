@@ -35,8 +35,8 @@ export function summarizeResult(proposal) {
   const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
   const undoWarning = proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
-    : (tables ?? []).filter(({ samples }) => !samples && !proposal.redacted).map(({ table }) =>
-      ` No undo will be possible, because the role cannot read every row of ${table}, unless only triggers write it.`).join("");
+    : (tables ?? []).filter(({ samples, hidden_columns: hiddenColumns }) => (!samples || hiddenColumns) && !proposal.redacted).map(({ table }) =>
+      ` Your role cannot read all of ${table}. Unless only triggers write it, an undo needs a role that can.`).join("");
   return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
 }
 
@@ -109,7 +109,7 @@ function describeMissingSamples(proposal, rehearsed) {
   }
   return proposal.strategy === "shadow" && rehearsed?.samples
     ? ["A shadow landing records no rows. These are from the rehearsal:", createSampleTable(rehearsed)]
-    : "No sample rows. They are shown only if the proposal's role can read all of the table.";
+    : "No sample rows. They are shown only if your role can read every row of the table.";
 }
 
 function createTableReport(table, rehearsed, proposal) {
@@ -119,7 +119,8 @@ function createTableReport(table, rehearsed, proposal) {
   const sampleCount = table.samples?.length ?? 0;
   return element("div.item",
     element("h3", element("code", table.table), counts, sampleCount > 0 && sampleCount < countWrites(table) && createSubtitle(`sample of ${sampleCount}`)),
-    sampleCount > 0 ? createSampleTable(table) : !proposal.redacted && element("div.muted", describeMissingSamples(proposal, rehearsed)));
+    sampleCount > 0 ? createSampleTable(table) : !proposal.redacted && element("div.muted", describeMissingSamples(proposal, rehearsed)),
+    table.hidden_columns && element("div.muted", `Hidden from your role: ${table.hidden_columns.join(", ")}`));
 }
 
 export function hasStoredRows(proposal) {

@@ -33,7 +33,8 @@ export async function showRows(content) {
     const page = await retryTransient(() => callAPI("GET", `/v1/proposals/${id}/rows`, { ...filter, cursor: query.get("cursor") }));
     replaceContent(list,
       page.stage === "rehearsal" && element("p.banner.neutral", "These rows are from the rehearsal on a branch. They do not show what was written on the primary."),
-      page.hidden_tables?.map((table) => element("p.banner.warning", `The rows of ${table} are left out, because the proposal's role cannot read all of that table.`)),
+      page.hidden_tables?.map((table) => element("p.banner.warning", `The rows of ${table} are left out, because your role cannot read all of them.`)),
+      Object.entries(page.hidden_columns ?? {}).map(([table, columns]) => element("p.banner.neutral", `Hidden from your role in ${table}: ${columns.join(", ")}`)),
       Object.entries(page.columns).map(([table, columns]) => createCard([element("code", table), element("span.subtitle", `in the ${page.stage}`)],
         createSampleTable({ columns, samples: page.rows.filter((row) => row.table === table) }))),
       page.rows.length === 0 && element("p.empty", "No written row has this key. To search another column, type column=value."),

@@ -1,0 +1,2 @@
+-- The proposals with the directive erasure that have not been forgotten yet.
+CREATE TABLE pgland.erasures (proposal_id text PRIMARY KEY);
