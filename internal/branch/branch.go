@@ -45,13 +45,11 @@ type Branch struct {
 func (f *Fleet) newBranch(host hostapi.Registration, loginRole string, response hostapi.OpenResponse) (*Branch, error) {
 	branch := &Branch{Point: response.Point, Host: host.Name, fleet: f, registration: host, path: "/v1/branches/" + response.ID}
 	branch.handle = Handle{Host: host.Name, LoginRole: loginRole, Response: response}
-	config, err := hostapi.NewTunnelConfig(host.Name, func(ctx context.Context) (net.Conn, error) { return branch.dial(ctx, "") })
+	config, err := branch.handle.NewConnConfig(func(ctx context.Context) (net.Conn, error) { return branch.dial(ctx, "") })
 	if err != nil {
 		f.releaseHost(host.Name, false)
 		return nil, err
 	}
-	config.User, config.Password, config.Database = loginRole, response.Password, response.Database
-	config.RuntimeParams["application_name"] = "pgland_rehearsal"
 	branch.ConnConfig = config
 	branch.lifetime, branch.end = context.WithCancelCause(context.Background())
 	branch.renewer.Go(func() { branch.renewLease(response.LeaseDuration) })
@@ -142,13 +140,18 @@ func (b *Branch) sendRenewal(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	err := b.fleet.client.Call(ctx, b.registration, http.MethodPut, b.path+"/lease", nil, nil)
+	b.endIfDropped(err)
+	return err
+}
+
+// endIfDropped ends the branch if err is the host's report that it is gone.
+func (b *Branch) endIfDropped(err error) {
 	if failure, ok := errors.AsType[*hostapi.Error](err); ok {
 		// A restarted host has a new token, and none of its earlier branches.
 		if failure.Status == http.StatusGone || failure.Status == http.StatusUnauthorized {
 			b.end(fmt.Errorf("branch host %s dropped the branch: %w", b.Host, err))
 		}
 	}
-	return err
 }
 
 // Err returns why the branch is gone, such as an exceeded limit or a failover,

@@ -43,14 +43,17 @@ type branch struct {
 	// idleSince is when the last connection ended.
 	idleSince       time.Time
 	connectionCount int
+	// hasTask exempts the branch from its lease and from the idle timeout.
+	hasTask bool
 }
 
 // branchSet holds the branches of a host, and counts those being opened.
 type branchSet struct {
-	config  Config
-	servers *serverPool
-	metrics *metrics
-	logger  *slog.Logger
+	config       Config
+	servers      *serverPool
+	metrics      *metrics
+	logger       *slog.Logger
+	runningTasks sync.WaitGroup
 
 	mutex    sync.Mutex
 	branches map[string]*branch

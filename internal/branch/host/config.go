@@ -13,7 +13,9 @@ import (
 
 	"github.com/pgland/pgland/internal/base/duration"
 	"github.com/pgland/pgland/internal/base/httpserver"
+	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/branch/storage"
+	"github.com/pgland/pgland/internal/cluster/primary"
 )
 
 // Defaults of the fields of [Config] with the same names.
@@ -99,6 +101,8 @@ type Config struct {
 	// PostgresSettings are extra parameters of each branch, such as the
 	// shared_preload_libraries that the user's extensions need.
 	PostgresSettings map[string]string `toml:"postgres_settings,omitempty"`
+	// NewTaskRunner is optional. Without it, servers rehearse through tunnels.
+	NewTaskRunner func(*primary.Pool, *slog.Logger) hostapi.TaskRunner `toml:"-" json:"-"`
 }
 
 // DefaultConfig returns a Config that lacks only DatabaseURL and DataDirectory.

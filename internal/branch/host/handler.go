@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -42,6 +41,7 @@ func (h *host) newHandler(lifetime context.Context, registry *prometheus.Registr
 		"PUT /v1/branches/{id}/lease":      h.handleRenew,
 		"DELETE /v1/branches/{id}":         h.handleDrop,
 		"GET /v1/branches/{id}/connection": h.handleConnection,
+		"POST /v1/branches/{id}/task":      h.handleTask,
 		"GET /v1/wal":                      h.handleWAL,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -84,8 +84,7 @@ func (h *host) handleOpen(writer http.ResponseWriter, request *http.Request) err
 		return hostapi.NewError(http.StatusUnprocessableEntity, "invalid request body: %v", err)
 	}
 	// A plain copy can take longer than the server's timeouts.
-	controller := http.NewResponseController(writer)
-	if err := errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})); err != nil {
+	if err := clearDeadlines(writer); err != nil {
 		return err
 	}
 	response, err := h.openBranch(request.Context(), message)
@@ -104,7 +103,7 @@ func (h *host) handleRenew(writer http.ResponseWriter, request *http.Request) er
 }
 
 func (h *host) handleDrop(writer http.ResponseWriter, request *http.Request) error {
-	h.branches.drop(request.PathValue("id"), causeClosed, "its client closed it")
+	h.branches.closeForClient(request.PathValue("id"))
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -53,6 +53,8 @@ type host struct {
 	servers   *serverPool
 	branches  *branchSet
 	metrics   *metrics
+	// tasks is nil if the host runs none.
+	tasks hostapi.TaskRunner
 
 	// The results of the last heartbeat.
 	isRegistered, isDraining atomic.Bool
@@ -116,6 +118,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return fmt.Errorf("open data_directory: %w", err)
 	}
 	h.servers.replica = h.replica
+	if config.NewTaskRunner != nil {
+		h.tasks = config.NewTaskRunner(h.pool, logger)
+	}
 	h.metrics = newMetrics(registry, h)
 	h.branches = newBranchSet(config, h.servers, h.metrics, logger)
 	logger.Info("branch host started", "name", config.Name, "url", h.url, "storage", h.storage.GetKind())
@@ -150,6 +155,9 @@ func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registr
 	goroutines.Go(func() { h.servers.run(lifetime) })
 	goroutines.Go(func() { h.enforceLimits(lifetime) })
 	goroutines.Go(func() { h.sendHeartbeats(lifetime) })
+	if h.tasks != nil {
+		goroutines.Go(func() { h.tasks.Run(lifetime) })
+	}
 	select {
 	case <-ctx.Done():
 	case <-lifetime.Done():
@@ -162,9 +170,10 @@ func (h *host) serve(ctx context.Context, listener *httpserver.Listener, registr
 	graceContext, cancel := context.WithTimeout(lifetime, shutdownGracePeriod)
 	defer cancel()
 	h.branches.waitUntilEmpty(graceContext)
+	h.branches.close()
 	stop()
 	goroutines.Wait()
-	h.branches.close()
+	h.branches.runningTasks.Wait()
 	h.replica.Wait()
 	h.logger.Info("branch host stopped")
 	return errors.Join(serveErr, storageErr)

@@ -59,11 +59,11 @@ func (h *host) findDropCause(current branch) (cause, reason string) {
 		return causeCrash, "its PostgreSQL server crashed"
 	case h.replica.IsAbandoned(current.point):
 		return causeAbandoned, fmt.Sprintf("a failover abandoned its branch point %s on timeline %d", current.point.LSN, current.point.Timeline.ID)
-	case time.Since(current.renewedAt) > max(config.LeaseDuration.Duration(), current.getLeaseExtension()):
+	case !current.hasTask && time.Since(current.renewedAt) > max(config.LeaseDuration.Duration(), current.getLeaseExtension()):
 		return causeLease, fmt.Sprintf("its lease was not renewed within lease_duration (%s)", config.LeaseDuration)
 	case time.Since(current.openedAt) > config.MaxBranchLifetime.Duration():
 		return causeLifetime, fmt.Sprintf("it is older than max_branch_lifetime (%s)", config.MaxBranchLifetime)
-	case current.connectionCount == 0 && time.Since(current.idleSince) > config.IdleTimeout.Duration():
+	case !current.hasTask && current.connectionCount == 0 && time.Since(current.idleSince) > config.IdleTimeout.Duration():
 		return causeIdle, fmt.Sprintf("it had no connection for idle_timeout (%s)", config.IdleTimeout)
 	}
 	return "", ""

@@ -41,6 +41,9 @@ func (h *host) openBranch(ctx context.Context, request hostapi.OpenRequest) (_ *
 		ID: rand.Text(), Database: acquired.database, Password: rand.Text(), LeaseDuration: h.config.LeaseDuration.Duration(),
 		Point: model.BranchPoint{LSN: point.LSN.String(), Timeline: point.Timeline.ID, Time: requirement.GetTime(acquired.Clone)},
 	}
+	if h.tasks != nil {
+		response.TaskBuildID = h.tasks.GetBuildID()
+	}
 	for _, current := range servers {
 		if request.LogsWrites {
 			err = errors.Join(err, current.enableWriteLog(ctx, response.Password))

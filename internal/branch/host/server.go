@@ -61,12 +61,12 @@ SELECT CASE WHEN rolname IN (SELECT role_name FROM pgland.roles) AND NOT has_dat
        pg_current_xact_id()::text::bigint, pg_current_wal_insert_lsn()
 FROM logins WHERE rolname = $1 AND rolcanlogin`
 
-	// reuseSQL returns NULL while another session exists. It then returns whether
+	// reuseSQL returns NULL while a session other than $3 exists. It then returns whether
 	// every transaction after $1 has aborted, and the WAL has not passed $2. The one that
 	// authorized a runner's session has rewritten that role's row, and changed nothing.
 	reuseSQL = `
 SELECT CASE WHEN pg_current_wal_insert_lsn() > $2::pg_lsn THEN false
-            WHEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()) THEN NULL
+            WHEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND pid NOT IN (pg_backend_pid(), $3)) THEN NULL
             ELSE NOT EXISTS (SELECT FROM generate_series($1::bigint + 1, pg_current_xact_id()::text::bigint - 1) id
                              WHERE pg_xact_status(id::text::xid8) <> 'aborted' AND NOT EXISTS (
                                SELECT FROM pg_authid WHERE starts_with(rolname, 'pgland_run_') AND xmin = id::text::xid8::xid)) END`
@@ -102,6 +102,11 @@ type server struct {
 	loginTransactionID int64
 	// maxReuseLSN is 0 until the first branch.
 	maxReuseLSN wal.LSN
+
+	// sessionMutex guards the remaining fields, because a branch can be dropped during its task.
+	sessionMutex sync.Mutex
+	idleSession  hostapi.IdleSession
+	isDestroyed  bool
 }
 
 // startServer returns an isolated server to which nobody can log in.
@@ -199,7 +204,7 @@ func (s *server) isReusable(ctx context.Context) bool {
 	defer cancel()
 	for {
 		var isReusable *bool
-		if err := s.admin.QueryRow(ctx, reuseSQL, s.loginTransactionID, s.maxReuseLSN).Scan(&isReusable); err != nil {
+		if err := s.admin.QueryRow(ctx, reuseSQL, s.loginTransactionID, s.maxReuseLSN, s.getIdleSessionPID()).Scan(&isReusable); err != nil {
 			return false
 		}
 		if isReusable != nil {
@@ -216,6 +221,10 @@ func (s *server) closeAdmin() {
 }
 
 func (s *server) destroy() {
+	s.sessionMutex.Lock()
+	s.isDestroyed = true
+	closeIdleSession(s.idleSession)
+	s.sessionMutex.Unlock()
 	s.closeAdmin()
 	s.Destroy()
 }

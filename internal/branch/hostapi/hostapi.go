@@ -60,6 +60,8 @@ type OpenResponse struct {
 	Password string            `json:"password"`
 	// LeaseDuration is the time within which the client must renew the lease.
 	LeaseDuration time.Duration `json:"lease_duration_ns"`
+	// TaskBuildID is empty if the host has no [TaskRunner].
+	TaskBuildID string `json:"task_build_id,omitempty"`
 }
 
 // Error is an error response. Status 503 means that the host is busy or not
@@ -151,9 +153,12 @@ func (c *Client) Dial(ctx context.Context, host Registration, path string) (net.
 	return connection, nil
 }
 
+// DialFunc opens a socket to a PostgreSQL server.
+type DialFunc func(context.Context) (net.Conn, error)
+
 // NewTunnelConfig returns the settings of a PostgreSQL connection whose socket
 // comes from dial. hostName appears only in error messages.
-func NewTunnelConfig(hostName string, dial func(context.Context) (net.Conn, error)) (*pgx.ConnConfig, error) {
+func NewTunnelConfig(hostName string, dial DialFunc) (*pgx.ConnConfig, error) {
 	// These values override the PG* environment variables, which are for the primary.
 	config, err := pgx.ParseConfig("host=tunnel port=5432 user=pgland password=unset sslmode=disable sslnegotiation=postgres " +
 		"channel_binding=disable target_session_attrs=any connect_timeout=0")

@@ -41,9 +41,9 @@ type viewOffer struct {
 
 // rehearsalAnnouncer tells the leader about a rehearsal that runs for longer than announcementDelay.
 type rehearsalAnnouncer struct {
-	*Scheduler
+	*rehearser
 	job    store.Job
-	opened *branch.Branch
+	handle branch.Handle
 
 	runID string
 	timer *time.Timer
@@ -63,7 +63,7 @@ func (a *rehearsalAnnouncer) start(ctx context.Context, preliminary *footprint.F
 		if err != nil {
 			return err
 		}
-		running := store.RunningRehearsal{BranchPoint: a.opened.Point, Footprint: encoded}
+		running := store.RunningRehearsal{BranchPoint: a.handle.Response.Point, Footprint: encoded}
 		_, err = retryDuringOutage(ctx, func() (any, error) {
 			return nil, a.Store.AnnounceRehearsal(ctx, a.job.Lease, a.runID, running, time.Since(startedAt))
 		})
@@ -86,7 +86,7 @@ func (a *rehearsalAnnouncer) stop() {
 // offerViews passes the slow ones of scanned to the leader, and marks them in evidence once
 // they are current there. After a failure, the landing scans them again.
 func (a *rehearsalAnnouncer) offerViews(ctx context.Context, evidence *rehearsal.Evidence, scanned map[int]*incremental.View) {
-	offer := viewOffer{Role: a.job.Role, Branch: a.opened.GetHandle(), Views: landing.SelectKeptViews(evidence, scanned), Dependencies: evidence.Dependencies}
+	offer := viewOffer{Role: a.job.Role, Branch: a.handle, Views: landing.SelectKeptViews(evidence, scanned), Dependencies: evidence.Dependencies}
 	if len(offer.Views) == 0 {
 		return
 	}

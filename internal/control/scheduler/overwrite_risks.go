@@ -20,7 +20,7 @@ const (
 
 // listOverwriteRisks puts first the columns that customers have written since the branch point, then those of the busiest tables.
 // It reads rows on the primary only if that can change the order, and if a login there writes nothing.
-func (s *Scheduler) listOverwriteRisks(ctx context.Context, role string, rehearsed *rehearsal.Rehearsal, hasLoginTrigger bool) []model.OverwriteRisk {
+func (s *rehearser) listOverwriteRisks(ctx context.Context, role string, rehearsed *rehearsal.Rehearsal, hasLoginTrigger bool) []model.OverwriteRisk {
 	risks := rehearsed.Evidence.Baseline.ListRisks()
 	busyCount := 0
 	for index, risk := range risks {
@@ -45,7 +45,7 @@ func (s *Scheduler) listOverwriteRisks(ctx context.Context, role string, rehears
 }
 
 // markChangedColumns sets HasChanged in risks.
-func (s *Scheduler) markChangedColumns(ctx context.Context, role string, rehearsed *rehearsal.Rehearsal, risks []model.OverwriteRisk) error {
+func (s *rehearser) markChangedColumns(ctx context.Context, role string, rehearsed *rehearsal.Rehearsal, risks []model.OverwriteRisk) error {
 	ctx, cancel := context.WithTimeout(ctx, samplingTimeout)
 	defer cancel()
 	config, err := s.Pool.GetConnConfig()

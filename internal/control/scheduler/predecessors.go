@@ -89,11 +89,11 @@ func (s *Scheduler) applyPredecessor(ctx context.Context, opened *branch.Branch,
 
 // getCatalogCache returns an empty cache for a branch with applied predecessors. They can
 // raise its schema version to one that the primary reaches with another catalog.
-func (s *Scheduler) getCatalogCache(appliedIDs []string) *rehearsal.CatalogCache {
+func (s *rehearser) getCatalogCache(appliedIDs []string) *rehearsal.CatalogCache {
 	if len(appliedIDs) > 0 {
 		return &rehearsal.CatalogCache{}
 	}
-	return &s.catalogs
+	return s.catalogs
 }
 
 // newDriftNoneRefusal is for a rehearsal with applied predecessors. No seal covers the rows that only its branch has.

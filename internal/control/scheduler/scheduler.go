@@ -58,15 +58,13 @@ type Options struct {
 
 // Scheduler is one server's share of the work.
 type Scheduler struct {
-	Options
+	rehearser
 	serverID   string
 	metrics    *metrics
 	feed       *changefeed.Feed
 	index      *seal.Index
-	clock      landing.TransactionClock
 	load       *primaryload.Monitor
 	isLeader   atomic.Bool
-	catalogs   rehearsal.CatalogCache
 	rehearsals workerSet
 	landings   workerSet
 	// seriesRehearsals has a *seriesRehearsal for the ID of each series that this server lands.
@@ -75,7 +73,10 @@ type Scheduler struct {
 
 // New returns a Scheduler that is not yet running.
 func New(options Options) *Scheduler {
-	scheduler := &Scheduler{Options: options, serverID: rand.Text(), metrics: newMetrics(options.Registerer)}
+	scheduler := &Scheduler{
+		rehearser: rehearser{Options: options, clock: &landing.TransactionClock{}, catalogs: &rehearsal.CatalogCache{}},
+		serverID:  rand.Text(), metrics: newMetrics(options.Registerer),
+	}
 	options.Store.OnVerdict = func(outcome string) { scheduler.metrics.verdicts.WithLabelValues(outcome).Inc() }
 	scheduler.index = seal.NewIndex(seal.Options{})
 	scheduler.feed = changefeed.New(options.Pool, scheduler.index, changefeed.Config{
@@ -162,7 +163,7 @@ func (s *Scheduler) confirmAbandoned(ctx context.Context) error {
 
 // repeat calls step now, after each interval and after each wake-up, until ctx
 // ends. It logs an error only when it differs from the previous one.
-func (s *Scheduler) repeat(ctx context.Context, task string, interval time.Duration, wake <-chan struct{}, step func(context.Context) error) {
+func (s *Options) repeat(ctx context.Context, task string, interval time.Duration, wake <-chan struct{}, step func(context.Context) error) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var lastMessage string

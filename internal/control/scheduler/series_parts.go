@@ -56,7 +56,7 @@ func rehearseSeries(
 }
 
 // predictJobPlan is predictPlan, except that a series has no plan, and that a part is refused if it is too large.
-func (s *Scheduler) predictJobPlan(ctx context.Context, job store.Job, session *execution.Session, rehearsed *rehearsal.Rehearsal) (*model.Plan, *model.Refusal, error) {
+func (s *rehearser) predictJobPlan(ctx context.Context, job store.Job, session *execution.Session, rehearsed *rehearsal.Rehearsal) (*model.Plan, *model.Refusal, error) {
 	if job.IsSeries {
 		return nil, nil, nil
 	}

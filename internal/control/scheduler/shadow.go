@@ -5,8 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgland/pgland/internal/base/failpoint"
-	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/fence"
@@ -16,9 +17,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-func (s *Scheduler) newAssessor(opened *branch.Branch, role string) shadow.Assessor {
+func (s *rehearser) newAssessor(connConfig *pgx.ConnConfig, role string) shadow.Assessor {
 	return shadow.Assessor{Config: s.Config.Shadow, Connect: func(ctx context.Context) (*execution.Session, error) {
-		return execution.Connect(ctx, opened.ConnConfig, role, "pgland_rehearsal")
+		return execution.Connect(ctx, connConfig, role, "pgland_rehearsal")
 	}}
 }
 
@@ -39,7 +40,7 @@ func connectWorkerEarly(ctx context.Context, assessor *shadow.Assessor, session 
 
 // assessShadow records whether the shadow strategy fits a proposal that is too slow
 // for the fence. session is still in the rehearsal's transaction.
-func (s *Scheduler) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
+func (s *rehearser) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
 	// Locking many rows can exceed a fence even if their SQL does not.
 	lockDuration := time.Duration(len(rehearsed.Evidence.RowLocks)) * fence.RowLockDuration
 	limits := s.Config.getLandingLimits()
@@ -69,7 +70,7 @@ func (s *Scheduler) compareShadow(ctx context.Context, request landing.Request) 
 		return err
 	}
 	defer func() { go s.closeBranch(context.WithoutCancel(ctx), opened) }()
-	assessor := s.newAssessor(opened, job.Role)
+	assessor := s.newAssessor(opened.ConnConfig, job.Role)
 	session, err := assessor.Connect(ctx)
 	if err != nil {
 		return err

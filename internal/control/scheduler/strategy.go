@@ -7,11 +7,11 @@ import (
 	"github.com/pgland/pgland/internal/engine/shadow"
 )
 
-func (s *Scheduler) newForecast(rehearsed *rehearsal.Rehearsal) landing.Forecast {
-	return landing.Forecast{Limits: s.Config.getLandingLimits(), Clock: &s.clock, Primary: retryingQuerier{s.Pool}, Shadow: s.describeShadow(&rehearsed.Evidence)}
+func (s *rehearser) newForecast(rehearsed *rehearsal.Rehearsal) landing.Forecast {
+	return landing.Forecast{Limits: s.Config.getLandingLimits(), Clock: s.clock, Primary: retryingQuerier{s.Pool}, Shadow: s.describeShadow(&rehearsed.Evidence)}
 }
 
 // describeShadow returns nil unless shadow tables fit the rehearsed proposal.
-func (s *Scheduler) describeShadow(evidence *rehearsal.Evidence) *plan.Shadow {
+func (s *rehearser) describeShadow(evidence *rehearsal.Evidence) *plan.Shadow {
 	return shadow.EstimateLanding(evidence.Shadow, s.Config.Shadow)
 }

@@ -58,7 +58,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
 	t.lander = landing.NewLander(landing.Options{
-		Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: &s.clock, ValidateEffect: s.Effects.ValidateEffect, Load: s.load,
+		Fences: t.fences, Pool: s.Pool, Index: s.index, Clock: s.clock, ValidateEffect: s.Effects.ValidateEffect, Load: s.load,
 		Arming: landing.ArmingPolicy{DisarmTimeout: s.Config.DisarmTimeout.Duration(), MinTransactionRate: float64(s.Config.DisarmMinRate)},
 	})
 	t.stager = shadow.Start(ctx, shadow.Options{

@@ -128,7 +128,7 @@ func (s *Scheduler) runJob(ctx context.Context, queue jobQueue, job store.Job) e
 }
 
 // reportPanic logs recovered, and returns the refusal of its job.
-func (s *Scheduler) reportPanic(job store.Job, recovered *panics.Error) *model.Refusal {
+func (s *rehearser) reportPanic(job store.Job, recovered *panics.Error) *model.Refusal {
 	s.Logger.Error("a job panicked", "proposal", job.ProposalID, "value", recovered.Value, "stack", recovered.Stack)
 	return &model.Refusal{
 		Reason: model.ReasonInternalError, Message: "the proposal met a defect of pgland: " + recovered.Error(),
@@ -136,15 +136,24 @@ func (s *Scheduler) reportPanic(job store.Job, recovered *panics.Error) *model.R
 	}
 }
 
-// saveOutcome applies update, and confirms the rehearsal or refusal in it. The
-// update holds finished work, so it is retried for as long as the lease lasts.
+// saveOutcome applies update, and confirms the rehearsal or refusal in it.
 func (s *Scheduler) saveOutcome(ctx context.Context, lease store.Lease, update store.Update) error {
+	err := s.saveUpdate(ctx, lease, update)
+	if err == nil {
+		_, err = s.Store.Confirm(ctx, lease.ProposalID)
+	}
+	return err
+}
+
+// saveUpdate applies update, which holds finished work, so it is retried for as long as the lease lasts.
+func (s *rehearser) saveUpdate(ctx context.Context, lease store.Lease, update store.Update) error {
+	deadline := time.Now().Add(maxOutageDuration)
 	for failureCount := 0; ; failureCount++ {
 		err := s.Store.Update(ctx, lease, update)
 		if err == nil {
 			break
 		}
-		if errors.Is(err, store.ErrLeaseLost) || failureCount >= maxSaveFailures {
+		if errors.Is(err, store.ErrLeaseLost) || failureCount >= maxSaveFailures && (!isOutage(err) || time.Now().After(deadline)) {
 			return err
 		}
 		if err := clock.Sleep(ctx, getRetryDelay(failureCount)); err != nil {
@@ -154,8 +163,7 @@ func (s *Scheduler) saveOutcome(ctx context.Context, lease store.Lease, update s
 	if update.Refusal != nil {
 		s.Logger.Info("proposal refused", "proposal", lease.ProposalID, "reason", update.Refusal.Reason)
 	}
-	_, err := s.Store.Confirm(ctx, lease.ProposalID)
-	return err
+	return nil
 }
 
 // maxSaveFailures covers a failover of about a minute.

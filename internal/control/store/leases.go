@@ -78,15 +78,16 @@ var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + 
 // live worker. activeIDs are those on which this server is working. A submitter's
 // repeated rehearsals come first, because their landings are waiting.
 func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs []string, limit int, timeout time.Duration) ([]Job, error) {
-	isClaimable := `state IN ('queued', 'rehearsing') AND ` + canRehearse + ` AND ` + formatIsolation(`('rehearsing')`) + ` AND NOT ` + formatOwnerAlive("$1", "$5", "$6")
+	isClaimable := `state IN ('queued', 'rehearsing') AND ` + canRehearse + ` AND ` + formatIsolation(`('rehearsing')`) + ` AND NOT ` + formatOwnerAlive("$1", "$5", "$6") +
+		` AND NOT ` + formatHostAlive("$7", "$6")
 	now := time.Now()
 	return s.claim(ctx, newWrite(), `
 		UPDATE pgland.proposals
-		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1, rehearsal_started_at = NULL,
+		SET state = 'rehearsing', lease_owner = $1, lease_token = lease_token + 1, version = version + 1, rehearsal_started_at = NULL, rehearsal_host_seed = NULL,
 		    crash_count = crash_count + (`+countCrashSQL+`)::int,
 		    deadline = CASE state WHEN 'queued' THEN now() + $4 ELSE deadline END
 		WHERE `+isOwnBuild+` AND id = ANY (ARRAY(`+formatFairSelection(isClaimable, "rehearsal_count DESC, sequence_number")+`))`,
-		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(now), s.heartbeats.getUninterruptedDuration(now))
+		serverID, activeIDs, limit, timeout, s.heartbeats.getTakeoverTimeout(now), s.heartbeats.getUninterruptedDuration(now), hostTimeout)
 }
 
 // DiscountCrash reverts the count of a crash for each of leases that another server has
@@ -99,11 +100,12 @@ func (s *Store) DiscountCrash(ctx context.Context, leases []Lease) error {
 	return s.sendWrite(ctx, s.pool, batch)
 }
 
-// ReleaseLeases lets any server claim the proposals of leases.
+// ReleaseLeases lets any server claim the proposals of leases, unless a branch host runs them.
 func (s *Store) ReleaseLeases(ctx context.Context, leases []Lease) error {
 	batch := newWrite()
 	for _, lease := range leases {
-		batch.Queue(`UPDATE pgland.proposals SET lease_owner = NULL WHERE id = $1 AND lease_token = $2 AND state = 'rehearsing'`, lease.ProposalID, lease.Token)
+		batch.Queue(`UPDATE pgland.proposals SET lease_owner = NULL WHERE id = $1 AND lease_token = $2 AND state = 'rehearsing' AND rehearsal_host_seed IS NULL`,
+			lease.ProposalID, lease.Token)
 	}
 	return s.sendWrite(ctx, s.pool, batch)
 }

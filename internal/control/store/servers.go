@@ -20,6 +20,8 @@ const (
 	serverTimeout = 2 * time.Second
 	// maxTakeoverDelay limits the wait for the silent server of a long rehearsal. Branch hosts wait as long.
 	maxTakeoverDelay = 5 * time.Minute
+	// hostTimeout is the silence after which a branch host's rehearsals start again. It equals the one that makes the host offline.
+	hostTimeout = 10 * time.Second
 	// maxHeartbeatGap is the longest time between a server's heartbeats that is no interruption.
 	maxHeartbeatGap = time.Second
 	// serverRetention is how long a silent server stays in the status.
@@ -93,10 +95,7 @@ type Heartbeat struct {
 // SendHeartbeat keeps a server's leases, and makes it the leader if there is no
 // other. It returns the leases that the server has lost.
 func (s *Store) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) (isLeader bool, lost []Lease, err error) {
-	ids, tokens := make([]string, len(heartbeat.Leases)), make([]int64, len(heartbeat.Leases))
-	for index, lease := range heartbeat.Leases {
-		ids[index], tokens[index] = lease.ProposalID, lease.Token
-	}
+	ids, tokens := splitLeases(heartbeat.Leases)
 	batch := newWrite()
 	batch.Queue(`INSERT INTO pgland.servers VALUES ($1, $2, now()) ON CONFLICT (id) DO UPDATE SET heartbeat_at = now()`,
 		heartbeat.ServerID, heartbeat.ServerName).Exec(func(pgconn.CommandTag) error {

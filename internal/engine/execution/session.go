@@ -68,6 +68,8 @@ type Session struct {
 	isUseKnown    bool
 	hasState      bool
 	hasStalePlans bool
+	// hasCompleteRehearsal is true from RecordRehearsal to ResetAfterRehearsal.
+	hasCompleteRehearsal bool
 	// dumps is empty unless the session has run opaque code, after which it is not reused.
 	dumps dumpSummary
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/pgland/pgland/internal/sql/relational"
 )
 
-// writeRateInterval is the time between samples. A backend publishes its counters once a second.
-const writeRateInterval = 3 * time.Second
+const (
+	// writeRateInterval is the time between samples. A backend publishes its counters once a second.
+	writeRateInterval = 3 * time.Second
+	// After a gap of maxWriteRateInterval, a sample leaves the rates as they are, which may have been imported.
+	maxWriteRateInterval = time.Minute
+)
 
 // writeRates measures how often each table of the primary is written. Unlike the change
 // feed, it works on every server. It is safe for concurrent use, and its zero value has no samples.
@@ -51,10 +55,12 @@ func (w *writeRates) observe(ctx context.Context, querier catalog.Querier) error
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	seconds := time.Since(w.sampledAt).Seconds()
-	w.earlierRates = w.rates
-	w.rates = map[uint32]tableWrites{}
-	for oid, earlier := range w.counts {
-		w.rates[oid] = tableWrites{max(counts[oid].inserts-earlier.inserts, 0) / seconds, max(counts[oid].all-earlier.all, 0) / seconds}
+	if seconds < maxWriteRateInterval.Seconds() {
+		w.earlierRates = w.rates
+		w.rates = map[uint32]tableWrites{}
+		for oid, earlier := range w.counts {
+			w.rates[oid] = tableWrites{max(counts[oid].inserts-earlier.inserts, 0) / seconds, max(counts[oid].all-earlier.all, 0) / seconds}
+		}
 	}
 	w.counts = counts
 	w.sampledAt = time.Now()

@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/base/tomlfile"
 	"github.com/pgland/pgland/internal/branch/host"
 	"github.com/pgland/pgland/internal/branch/hostapi"
+	"github.com/pgland/pgland/internal/control/scheduler"
 )
 
 func newBranchHostCommand() *cobra.Command {
@@ -29,6 +30,7 @@ func newBranchHostCommand() *cobra.Command {
 				return newUsageError("%v", err)
 			}
 			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: config.LogLevel}))
+			config.NewTaskRunner = scheduler.NewHostRunner
 			return host.Run(command.Context(), config, logger)
 		},
 	}
