@@ -10,8 +10,8 @@ package host
 //  2. A server is reused only after server.isReusable, and only for a request
 //     that rolls back.
 //  3. A request waits for a server in use only while that server's branch is
-//     younger than expectedBranchDuration, or saturatedBranchDuration if cores
-//     are scarce. Otherwise another server is started.
+//     younger than expectedBranchDuration or expectedFirstDuration, or
+//     saturatedBranchDuration if cores are scarce. Otherwise another server is started.
 
 import (
 	"cmp"
@@ -30,8 +30,10 @@ import (
 
 const (
 	// queueLength is the number of requests that may wait for one server.
-	queueLength             = 4
-	expectedBranchDuration  = 100 * time.Millisecond
+	queueLength            = 6
+	expectedBranchDuration = 100 * time.Millisecond
+	// expectedFirstDuration applies instead to a server's first branch, whose session is new.
+	expectedFirstDuration   = 200 * time.Millisecond
 	saturatedBranchDuration = time.Second
 	// dispatchInterval is the time between dispatches while a request waits.
 	dispatchInterval = 20 * time.Millisecond
@@ -44,6 +46,8 @@ const (
 	prestartCount    = 3
 	prestartMaxAge   = 3 * time.Second
 )
+
+const methodReuse = "reuse"
 
 // waiter is a request in the queue.
 type waiter struct {
@@ -147,9 +151,9 @@ func (p *serverPool) recycle(ctx context.Context, returned *server) {
 		p.discard(returned)
 		return
 	}
-	returned.method = "reuse"
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	returned.method = methodReuse
 	delete(p.busySince, returned)
 	p.addIdle(returned)
 }
@@ -280,7 +284,7 @@ func (p *serverPool) listCapacities() (capacities []*capacity, isSaturated bool)
 		maxDuration, slotCount = saturatedBranchDuration, math.MaxInt
 	}
 	for busy, since := range p.busySince {
-		if time.Since(since) < maxDuration {
+		if time.Since(since) < maxDuration || busy.method != methodReuse && time.Since(since) < expectedFirstDuration {
 			capacities = append(capacities, &capacity{position: busy.Position, freeSlots: slotCount - 1})
 		}
 	}

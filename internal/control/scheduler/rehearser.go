@@ -116,13 +116,21 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 	}
 	var views map[int]*incremental.View
 	var objectOIDs []uint32
+	var isShadowDeferred bool
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
+			isShadowDeferred = canDeferShadowAssessment(rehearsed)
+			if isShadowDeferred {
+				return nil
+			}
 			return s.assessShadow(ctx, assessor, session, rehearsed)
 		}},
 		ValidateEffect: s.Effects.ValidateEffect,
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (err error) {
-			if rehearsed.FailedCheck == nil {
+			if isShadowDeferred {
+				err = s.assessShadow(ctx, assessor, session, rehearsed)
+			}
+			if err == nil && rehearsed.FailedCheck == nil {
 				err = s.newForecast(rehearsed).Assess(ctx, rehearsed, replay)
 			}
 			views = replay.Views

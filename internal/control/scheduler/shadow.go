@@ -38,6 +38,17 @@ func connectWorkerEarly(ctx context.Context, assessor *shadow.Assessor, session 
 	return worker.Close, nil
 }
 
+// canDeferShadowAssessment reports whether assessShadow can follow the second timing of the steps, which often makes it
+// unnecessary. So few writes are not compared in the rehearsal, so it does not need the rows of the first execution.
+func canDeferShadowAssessment(rehearsed *rehearsal.Rehearsal) bool {
+	const maxWriteCount = 100
+	return rehearsed.Result.CountWrites() <= maxWriteCount && getForcedPlan(rehearsed) == nil
+}
+
+func getForcedPlan(rehearsed *rehearsal.Rehearsal) *failpoint.ForcedPlan {
+	return cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(rehearsed.Program.File.Title))
+}
+
 // assessShadow records whether the shadow strategy fits a proposal that is too slow
 // for the fence. session is still in the rehearsal's transaction.
 func (s *rehearser) assessShadow(ctx context.Context, assessor shadow.Assessor, session *execution.Session, rehearsed *rehearsal.Rehearsal) (err error) {
@@ -46,7 +57,7 @@ func (s *rehearser) assessShadow(ctx context.Context, assessor shadow.Assessor, 
 	limits := s.Config.getLandingLimits()
 	isNeeded := execution.SumDurations(rehearsed.Evidence.Durations) > limits.FenceTimeout || lockDuration > limits.GetStepBudget()/2
 	isNeeded = isNeeded && !shadow.IsSmallChange(rehearsed)
-	forced := cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(rehearsed.Program.File.Title))
+	forced := getForcedPlan(rehearsed)
 	if forced != nil {
 		isNeeded = model.Strategy(forced.Strategy) == model.StrategyShadow
 		assessor.MustCompare = forced.DrawBoolean("compare in the rehearsal")
