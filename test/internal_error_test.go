@@ -27,7 +27,8 @@ func TestRepeatedFailureOfABranchIsAnInternalError(t *testing.T) {
 // The last failpoint is in a goroutine of the job.
 func TestPanicEndsOnlyItsProposal(t *testing.T) {
 	t.Parallel()
-	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow+"\nscheduler.max_landings = 1", "rehearsal_before_save=panic", "landing_inside_fence=panic")
+	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow+"\nscheduler.max_landings = 1", "landing_inside_fence=panic")
+	require.NoError(t, h.BranchHosts[0].Restart(h.ctx, "PGLAND_FAILPOINTS=rehearsal_before_save=panic"))
 	h.execute(walletsSQL)
 	require.NoError(t, h.Install(h.ctx))
 	runProposal := func(source string) *model.Proposal {

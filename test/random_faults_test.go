@@ -126,6 +126,7 @@ func runRandomFaults(t *testing.T, strategy model.Strategy, lastID int) {
 	h.execute(membersSQL)
 	require.NoError(t, h.Install(h.ctx))
 	require.NoError(t, server.Restart(h.ctx, environment))
+	require.NoError(t, h.BranchHosts[0].Restart(h.ctx, environment))
 
 	sampler := startLockWaitSampler(t, pgtest.Connect(t, h.GetDatabaseURL()))
 	traffic := &faultTraffic{h: h}

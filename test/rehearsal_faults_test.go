@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/dev/devcluster"
 )
 
 // startLongRehearsal returns once the first server has rehearsed a proposal for 12 of its 18 seconds. The second server runs too.
@@ -56,11 +58,52 @@ func TestRehearsalSurvivesARestartOfThePrimary(t *testing.T) {
 	h.requireRehearsalOutcomes(id, "passed")
 }
 
-func TestRehearsalOfARestartedServerIsListedAsInterrupted(t *testing.T) {
+func TestRehearsalSurvivesARestartOfItsServer(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*devcluster.Process, context.Context) error{"SIGKILL": (*devcluster.Process).Kill, "SIGTERM": (*devcluster.Process).Stop} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t)
+			id := h.startLongRehearsal()
+			require.NoError(t, stop(h.Servers[0], h.ctx))
+			h.startServer(h.Servers[0])
+			h.requireRehearsalOutcomes(id, "passed")
+		})
+	}
+}
+
+func TestRehearsalSurvivesTheLossOfAllServersAndACrashOfThePrimary(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	id := h.startLongRehearsal()
-	h.restartServer()
+	for _, target := range []*devcluster.Process{h.Servers[0], h.Servers[1], h.Nodes[0]} {
+		require.NoError(t, target.Kill(h.ctx))
+	}
+	// The outage must outlast the rehearsal's SQL and the timeout of the host's heartbeat.
+	require.NoError(t, clock.Sleep(h.ctx, 11*time.Second))
+	require.NoError(t, h.Nodes[0].Restart(h.ctx))
+	h.startServer(h.Servers[1])
+	h.requireRehearsalOutcomes(id, "passed")
+}
+
+func TestRehearsalOfARestartedHostAndServerIsListedAsInterrupted(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.startLongRehearsal()
+	require.NoError(t, h.Servers[0].Stop(h.ctx))
+	require.NoError(t, h.BranchHosts[0].Restart(h.ctx))
 	h.requireRehearsalOutcomes(id, "interrupted", "passed")
-	t.Skip("expected failure: a restart of its server discards a rehearsal's work")
+}
+
+func TestHostEndsTheRehearsalOfACancelledProposalWithoutItsServer(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	submitted, err := h.api.Submit(h.ctx, client.Submission{Source: `SELECT pg_sleep(86400)`})
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT rehearsal_host_seed IS NOT NULL FROM pgland.proposals`)
+	h.restartServer()
+	h.waitForSQL(`SELECT (status->>'branch_count')::int = 1 FROM pgland.branch_hosts`)
+	_, err = h.api.Cancel(h.ctx, submitted.ID)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT (status->>'branch_count')::int = 0 FROM pgland.branch_hosts`)
 }

@@ -119,7 +119,7 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 	var isShadowDeferred bool
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
-			isShadowDeferred = canDeferShadowAssessment(rehearsed)
+			isShadowDeferred = s.canDeferShadowAssessment(rehearsed)
 			if isShadowDeferred {
 				return nil
 			}

@@ -40,9 +40,10 @@ func connectWorkerEarly(ctx context.Context, assessor *shadow.Assessor, session 
 
 // canDeferShadowAssessment reports whether assessShadow can follow the second timing of the steps, which often makes it
 // unnecessary. So few writes are not compared in the rehearsal, so it does not need the rows of the first execution.
-func canDeferShadowAssessment(rehearsed *rehearsal.Rehearsal) bool {
+func (s *rehearser) canDeferShadowAssessment(rehearsed *rehearsal.Rehearsal) bool {
 	const maxWriteCount = 100
-	return rehearsed.Result.CountWrites() <= maxWriteCount && getForcedPlan(rehearsed) == nil
+	const minComparedDuration = time.Second
+	return rehearsed.Result.CountWrites() <= maxWriteCount && s.Config.Shadow.MinDuration.Duration() >= minComparedDuration && getForcedPlan(rehearsed) == nil
 }
 
 func getForcedPlan(rehearsed *rehearsal.Rehearsal) *failpoint.ForcedPlan {

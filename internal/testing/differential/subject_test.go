@@ -90,7 +90,7 @@ func startSubject(t *testing.T, nodeCount int, failpoints ...string) *subject {
 	options.BranchHostTOML = branchHostTOML
 	options.Environment = map[string][]string{
 		// Idle threads of the Go scheduler and frequent collections would waste CPU time.
-		string(devcluster.KindBranchHost): {"GOMAXPROCS=1", "GOGC=400"},
+		string(devcluster.KindBranchHost): {"GOMAXPROCS=1", "GOGC=400", failpoint.ControllerVariable + "=" + controllerServer.URL},
 		string(devcluster.KindServer):     started.serverEnvironment,
 	}
 	options.Settings = commonSettings

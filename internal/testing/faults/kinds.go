@@ -12,7 +12,7 @@ import (
 // Failpoints lists every step from claim to effect acknowledgement at which a
 // server can be made to crash or stop.
 var Failpoints = []string{
-	"scheduler_after_claim", "rehearsal_before_save", "landing_before_fence", "landing_inside_fence", "landing_after_commit",
+	"scheduler_after_claim", "rehearsal_before_confirm", "landing_before_fence", "landing_inside_fence", "landing_after_commit",
 	"landing_after_confirm", "outbox_after_claim", "outbox_before_send", "outbox_before_final_dot", "outbox_after_send",
 }
 
