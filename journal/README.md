@@ -52,6 +52,7 @@ Each file records one design decision: the problem, every option with its measur
 - [read-access](read-access.md): Error texts after a REVOKE
 - [recorded-branches](recorded-branches.md): Recording a client's work on a branch
 - [recorded-replay](recorded-replay.md): A recorded file is replayed at its branch point
+- [hosted-rehearsals](hosted-rehearsals.md): Rehearsals in the branch host, and sessions that they share
 - [rehearsal-cost](rehearsal-cost.md): The cost of a rehearsal
 - [revisions](revisions.md): Revisions of a change
 - [row-images](row-images.md): Row images

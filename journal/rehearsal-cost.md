@@ -93,4 +93,4 @@ The live credits ran without the set-based repair, on saturated cores. Those tha
 ## A small proposal
 
 Its SQL takes about 80 ms, nearly all to load a new backend's catalog caches and compile functions: the same steps take 5 ms the second time. Opening
-its branch takes 200 ms. Fifty rehearsals at once took 3.4 and 3.8 s on the four cores. Keeping a session on a shared branch server would remove most of the 80 ms, and is not built.
+its branch takes 200 ms. Fifty rehearsals at once took 3.4 and 3.8 s on the four cores. [Rehearsals now share a session](hosted-rehearsals.md).

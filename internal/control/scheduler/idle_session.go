@@ -23,7 +23,7 @@ func (s roleSession) GetPID() uint32 { return s.GetConnection().PgConn().PID() }
 // acquireSession empties idle, which may be nil, and returns its session if that equals a new one of role.
 func acquireSession(ctx context.Context, connConfig *pgx.ConnConfig, role string, idle *hostapi.IdleSession) (*execution.Session, error) {
 	if idle != nil && *idle != nil {
-		previous := (*idle).(roleSession)
+		previous, _ := (*idle).(roleSession) // Only releaseSession sets it.
 		*idle = nil
 		if previous.role == role && previous.IsCurrent(ctx) {
 			return previous.Session, nil
