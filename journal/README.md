@@ -21,15 +21,14 @@ Each file records one design decision: the problem, every option with its measur
 - [declarations](declarations.md): Declarations
 - [design-review](design-review.md): Design review
 - [differential-test](differential-test.md): The differential test
-- [private-columns](private-columns.md): Private columns
 - [extensions](extensions.md): Extensions, C triggers and skipped triggers
-- [fault-audit-first](fault-audit-first.md): The first fault audit
 - [fault-audit](fault-audit.md): The fault audit
+- [fault-audit-first](fault-audit-first.md): The first fault audit
 - [fault-runs](fault-runs.md): The first fault runs: method, results and findings
 - [fresh-branches](fresh-branches.md): Fresh physical branches on stock PostgreSQL
 - [history-queries](history-queries.md): Queries beside a long history
-- [idle-cost](idle-cost.md): What pgland costs while no proposal is open
 - [hot-row-capacity](hot-row-capacity.md): A hot row that falls seconds behind
+- [idle-cost](idle-cost.md): What pgland costs while no proposal is open
 - [irreversible-calls](irreversible-calls.md): Calls that no rollback undoes
 - [kept-scans](kept-scans.md): Kept scans
 - [landing-engine](landing-engine.md): One landing engine
@@ -49,6 +48,7 @@ Each file records one design decision: the problem, every option with its measur
 - [overwrite-rule](overwrite-rule.md): Overwrites that the analysis cannot see
 - [pacing](pacing.md): Pacing bulk work by what customers experience
 - [page-store](page-store.md): A page store in user space
+- [private-columns](private-columns.md): Private columns
 - [read-access](read-access.md): Error texts after a REVOKE
 - [recorded-branches](recorded-branches.md): Recording a client's work on a branch
 - [recorded-replay](recorded-replay.md): A recorded file is replayed at its branch point
@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its measur
 - [scorecard](scorecard.md): The scorecard
 - [scripts](scripts.md): Taking psql scripts
 - [seal](seal.md): Precise footprints without old values
+- [search](search.md): Searching a million proposals
 - [series](series.md): Series
 - [shadow-operators](shadow-operators.md): Staging on the operator tree
 - [shadow-rounds](shadow-rounds.md): Repair rounds that converge under load

@@ -77,6 +77,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
 	t.tasks.Go(func() { s.repeat(ctx, "observe the gate's holders", pollInterval, nil, t.lander.ObserveGate) })
 	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshFollowers) })
+	t.tasks.Go(func() { s.repeat(ctx, "summarize finished proposals", time.Minute, nil, t.Store.SummarizeSearchBlocks) })
 	t.tasks.Go(func() { s.repeat(ctx, "forget finished erasures", maintenanceInterval, nil, t.Store.ForgetErasures) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -35,31 +34,24 @@ type ProposalFilter struct {
 	Limit       int
 }
 
-// searchCondition matches the table name in $6 as it is, and in each schema with or without its quotes.
-// $9 is $4 in lower case, because a database with the locale C converts only ASCII letters.
-const searchCondition = `CASE $7::text WHEN '' THEN series_id IS NULL ELSE series_id = $7 END AND ($8 = '' OR change_key = $8)
-	AND ($4 = '' OR id = $4 OR strpos(lower(title), lower($4)) > 0 OR strpos(lower(title), $9) > 0)
-	AND ($5 = '' OR lower($5) IN (lower(submitter), lower(split_part(submitter, '@', 1))))
-	AND ($6 = '' OR id = ANY (ARRAY(
-	  SELECT proposal_id FROM pgland.rehearsals WHERE number = 1 AND jsonb_path_query_array(report, '$.result.tables[*].table')
-	    ?| ($6::text || ARRAY(
-	      SELECT DISTINCT pgland.format_table_name(nspname, table_name)
-	      FROM pg_catalog.pg_namespace, unnest(ARRAY[$6, replace($6, '"', '')] || ARRAY(SELECT relname::text FROM pg_catalog.pg_class WHERE lower(relname) = lower($6))) spelling,
-	        unnest(ARRAY[spelling, CASE WHEN starts_with(spelling, nspname || '.') THEN substr(spelling, length(nspname) + 2) ELSE spelling END]) table_name)))))`
+// listCondition selects the parts of series $4, or else the proposals that are no parts, and the revisions of change $5.
+const listCondition = `CASE $4::text WHEN '' THEN series_id IS NULL ELSE series_id = $4 END AND ($5 = '' OR change_key = $5)`
+
+const allStates = `'{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'::text[]`
 
 // Each of these queries returns the $3 proposals with the highest position below $2.
 const (
 	// One index scan per state keeps the cost of an unfiltered list independent of the table's size.
 	bySubmissionQuery = `
 		SELECT p.*, sequence_number AS position
-		FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'), '{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'))) s (state),
-		  LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2 AND ` + searchCondition + `
+		FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'), ` + allStates + `))) s (state),
+		  LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2 AND ` + listCondition + `
 		           ORDER BY sequence_number DESC LIMIT $3) p
 		ORDER BY sequence_number DESC LIMIT $3`
 	byVerdictQuery = `
 		SELECT p.*, (extract(epoch FROM decided_at) * 1e6)::bigint AS position FROM pgland.verdicts v JOIN pgland.proposals p ON id = proposal_id
 		WHERE confirmed AND decided_at < 'epoch'::timestamptz + least($2::bigint, 1e17) * interval '1 microsecond'
-		  AND (coalesce($1::text[], '{}') = '{}' OR v.state = ANY ($1)) AND ` + searchCondition + `
+		  AND (coalesce($1::text[], '{}') = '{}' OR v.state = ANY ($1)) AND ` + listCondition + `
 		ORDER BY decided_at DESC LIMIT $3`
 )
 
@@ -72,21 +64,11 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 			return model.ProposalPage{}, ErrInvalidCursor
 		}
 	}
-	cipher, err := s.pool.GetCipher(ctx)
-	if err != nil {
-		return model.ProposalPage{}, err
+	find := s.listProposalRows
+	if filter.Title != "" || filter.Submitter != "" || filter.Table != "" {
+		find = s.searchProposalRows
 	}
-	source := bySubmissionQuery
-	if filter.IsByVerdict {
-		source = byVerdictQuery
-	}
-	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`,
-		pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit+1, filter.Title, filter.Submitter, filter.Table, filter.SeriesID, filter.ChangeKey,
-		strings.ToLower(filter.Title))
-	found, err := pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
-		err = row.scanProposal(cipher, source, &row.position)
-		return row, err
-	})
+	found, err := find(ctx, filter, before)
 	if err != nil {
 		return model.ProposalPage{}, fmt.Errorf("list proposals: %w", err)
 	}
@@ -101,4 +83,26 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		}
 	}
 	return page, nil
+}
+
+// listProposalRows returns the filter.Limit+1 proposals with the highest position below before. It ignores the fields of a search.
+func (s *Store) listProposalRows(ctx context.Context, filter ProposalFilter, before int64) ([]proposalRow, error) {
+	if filter.IsByVerdict {
+		return s.queryProposalRows(ctx, byVerdictQuery, filter, before)
+	}
+	return s.queryProposalRows(ctx, bySubmissionQuery, filter, before)
+}
+
+// queryProposalRows returns the summaries of the proposals of source. Its parameters from $6 on are arguments.
+func (s *Store) queryProposalRows(ctx context.Context, source string, filter ProposalFilter, before int64, arguments ...any) ([]proposalRow, error) {
+	cipher, err := s.pool.GetCipher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	arguments = append([]any{pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit + 1, filter.SeriesID, filter.ChangeKey}, arguments...)
+	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`, arguments...)
+	return pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
+		err = row.scanProposal(cipher, source, &row.position)
+		return row, err
+	})
 }

@@ -38,6 +38,7 @@ const (
 // fixture is an API on a real database, without a scheduler: proposals stay
 // queued unless the test changes them.
 type fixture struct {
+	store *store.Store
 	*installtest.Database
 	api    *api.API
 	url    string
@@ -68,7 +69,8 @@ func serveDatabase(t *testing.T, database *installtest.Database, adjustments ...
 	}
 	f := &fixture{Database: database}
 	f.api = api.New(api.Options{Config: config, Destinations: []string{"email", "webhook"}, Logger: logger, Registry: prometheus.NewRegistry()})
-	f.api.SetBackend(&api.Backend{Pool: pool, Store: store.New(pool, logger), Outbox: effects, Fleet: fleet})
+	f.store = store.New(pool, logger)
+	f.api.SetBackend(&api.Backend{Pool: pool, Store: f.store, Outbox: effects, Fleet: fleet})
 	server := httptest.NewServer(f.api)
 	t.Cleanup(server.Close)
 	f.url = server.URL

@@ -15,11 +15,11 @@ var measuresLists = flag.Bool("measure-lists", false, "time lists and searches o
 
 const millionProposalsSQL = `
 	SET session_replication_role = replica;
-	INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, source_hash, min_lsn, deadline, state, change_key, revision_number)
+	INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, source_hash, min_lsn, deadline, submitted_at, state, change_key, revision_number)
 	SELECT lpad(n::text, 12, '0'), CASE n WHEN 7 THEN 'rare' ELSE 'user' || n % 200 END || '@example.com', n, 'app',
-	  CASE n WHEN 7 THEN 'Repair the ledger' ELSE 'Credit account ' || n END, '', md5(n::text), '0/0', now(), 'landed', 'change-' || n, 1
+	  CASE n WHEN 7 THEN 'Repair the ledger' ELSE 'Credit account ' || n END, '', md5(n::text), '0/0', now(), now() - interval '1 day', 'landed', 'change-' || n, 1
 	FROM generate_series(1, 1000000) n;
-	INSERT INTO pgland.verdicts (proposal_id, state, confirmed) SELECT id, 'landed', true FROM pgland.proposals;
+	INSERT INTO pgland.verdicts (proposal_id, state, confirmed, decided_at) SELECT id, 'landed', true, submitted_at + id::int * interval '1 ms' FROM pgland.proposals;
 	INSERT INTO pgland.rehearsals (proposal_id, number, report, evidence, confirmed)
 	SELECT id, 1, format('{"result": {"tables": [{"table": "public.%s"}]}}', CASE id::int WHEN 7 THEN 'ledger' ELSE 'accounts' END)::jsonb, '{}', true FROM pgland.proposals;
 	ANALYZE`
@@ -31,8 +31,11 @@ func TestMeasureListsOfAMillionProposals(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.Connect(t).Exec(t.Context(), millionProposalsSQL)
 	require.NoError(t, err)
+	startedAt := time.Now()
+	require.NoError(t, f.store.SummarizeSearchBlocks(t.Context()))
+	t.Logf("%v to summarize", time.Since(startedAt))
 	for expectedCount, searches := range map[int][]client.ListOptions{
-		50: {{}, {Title: "credit"}, {Submitter: "user3"}, {Table: "accounts"}},
+		50: {{}, {Title: "credit"}, {Submitter: "user3"}, {Table: "accounts"}, {Title: "account 7"}},
 		1:  {{Title: "ledger"}, {Title: "000000000007"}, {Submitter: "rare@example.com"}, {Table: "ledger"}, {ChangeKey: "change-7"}},
 		0:  {{States: []model.State{model.StateRehearsed}}, {Title: "zz"}},
 	} {
