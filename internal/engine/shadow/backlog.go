@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -32,17 +33,25 @@ func (j *job) repairSlices(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		slice, err := j.beginRound(ctx, endID)
+		keyCount, err := j.repairSlice(ctx, endID, snapshot)
 		if err != nil {
 			return err
 		}
-		slice.ownSnapshot = snapshot
-		err = j.repairInChunks(ctx, slice)
-		if err != nil {
-			return err
-		}
-		if slice.keyCount < maxLoggedKeys/8 {
+		if keyCount < maxLoggedKeys/8 {
 			transactionCount *= 2
 		}
 	}
+}
+
+// repairSlice takes a row of selectSliceSQL, or unlimitedEndID and "". It returns the number of logged keys.
+func (j *job) repairSlice(ctx context.Context, endID, snapshot string) (int64, error) {
+	slice, err := j.beginRound(ctx, endID)
+	if err == nil {
+		err = j.discardUnstagedKeys(ctx, slice)
+	}
+	if err != nil {
+		return 0, err
+	}
+	slice.ownSnapshot = cmp.Or(snapshot, slice.ownSnapshot)
+	return slice.keyCount, j.repairInChunks(ctx, slice)
 }

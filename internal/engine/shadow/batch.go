@@ -287,6 +287,7 @@ func (b *stagingBatch) queueSteps(s *script, steps []boundStep) *batchResult {
 	if s.listRows != "" && b.job.tally.hasAllRows() {
 		b.queueRowWrites(s, result)
 	}
+	b.queueRowKeys(s)
 	if s.listWrites != "" {
 		b.Queue(s.listWrites).Query(result.readWrites)
 	}

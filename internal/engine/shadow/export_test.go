@@ -14,3 +14,17 @@ func (s *Stager) DivideRounds() {
 func (s *Stager) SliceBacklogs() {
 	s.adjustLimits = func(limits *sizeLimits) { limits.sliceTransactions = 1 }
 }
+
+// MakeCopiesLong makes each later job a long copy with three workers. Its batches have rowCount rows, and its passes one batch.
+// It calls afterPass, which may be nil, after each checkpoint that follows a round.
+func (s *Stager) MakeCopiesLong(rowCount int, afterPass func()) {
+	s.afterPass = afterPass
+	s.Config.WorkerCount = 3
+	s.adjustLimits = func(limits *sizeLimits) {
+		limits.longCopyLimits = longCopyLimits{passDuration: 1, maxCountedRows: rowCount}
+		limits.firstBatchRows = rowCount
+		limits.minBatchRows = rowCount
+		limits.maxBatchRows = rowCount
+		limits.rowsPerWorker = 1
+	}
+}

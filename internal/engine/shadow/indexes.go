@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/sql/catalog"
 )
 
@@ -98,9 +99,11 @@ func (x indexFacts) formatHasEntry() string {
 
 // listIndexes returns the indexes of t's leaves that staging fills, and those that are built
 // afterwards. A conflict is resolved by key, so it needs every unique index.
-func (t *table) listIndexes(hasHotRow bool) (filledOIDs, builtOIDs []uint32) {
+func (t *table) listIndexes(state *progress) (filledOIDs, builtOIDs []uint32) {
 	maxRowCount := int64(maxBuiltRows)
-	if hasHotRow {
+	if state.isLongCopy {
+		maxRowCount = -1
+	} else if state.hasHotRow {
 		maxRowCount = maxHotBuiltRows
 	}
 	for _, index := range t.facts.Indexes {
@@ -115,11 +118,15 @@ func (t *table) listIndexes(hasHotRow bool) (filledOIDs, builtOIDs []uint32) {
 	return filledOIDs, builtOIDs
 }
 
+func (j *job) fillsKeyIndex(t *table) bool { return j.progress.isLongCopy || t.canHaveStaleConflict() }
+
 // buildIndexes creates the remaining indexes, one at a time.
 func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
+	limiter.setPhase("building the indexes")
+	failpoint.Inject("shadow_before_index_build")
 	keys := &pgx.Batch{}
 	for _, t := range j.listSwappedTables() {
-		_, builtOIDs := t.listIndexes(j.progress.hasHotRow)
+		_, builtOIDs := t.listIndexes(&j.progress)
 		for _, oid := range builtOIDs {
 			err := limiter.wait(ctx, 0, 0)
 			if err != nil {
@@ -130,7 +137,7 @@ func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
 				return fmt.Errorf("build the indexes: %w", err)
 			}
 		}
-		if !t.canHaveStaleConflict() {
+		if !j.fillsKeyIndex(t) {
 			keys.Queue(completeKeySQL, j.id, t.getKeyIndex().OID)
 		}
 	}
@@ -140,20 +147,26 @@ func (j *job) buildIndexes(ctx context.Context, limiter *throttle) error {
 // vacuumUntil sets hint bits, the visibility map and BRIN summaries, which customers
 // would otherwise pay for after the swap. Vacuum holds back no snapshot. It follows
 // staging closely, while the pages are cached, and runs once more after isStaged closes.
-func (j *job) vacuumUntil(ctx context.Context, isStaged <-chan struct{}) error {
+func (j *job) vacuumUntil(ctx context.Context, session *pgx.Conn, isStaged <-chan struct{}) error {
+	interval := vacuumInterval
 	for cleanup := "off"; cleanup == "off"; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-isStaged:
 			cleanup = "auto"
-		case <-time.After(vacuumInterval):
+		case <-time.After(interval):
 		}
+		startedAt := time.Now()
 		for _, t := range j.listSwappedTables() {
 			sql := fmt.Sprintf(`VACUUM (PARALLEL 0, TRUNCATE off, INDEX_CLEANUP %s, SKIP_DATABASE_STATS) %s`, cleanup, getObjectName("copy", j.id, t.OID))
-			if _, err := j.control.Exec(ctx, sql); err != nil {
+			if _, err := session.Exec(ctx, sql); err != nil {
 				return err
 			}
+		}
+		// Each run reads again the pages in which a repair has left a dead row.
+		if j.progress.isLongCopy {
+			interval = max(vacuumInterval, 4*time.Since(startedAt))
 		}
 	}
 	return nil

@@ -57,8 +57,10 @@ type job struct {
 	inPlaceScripts   []inPlaceScript
 	insertedSnapshot string
 	violationCount   int
-	// progress is what an earlier server has done of the job.
-	progress progress
+	progress         progress
+	// obsoleteLogEndID is nil unless a checkpoint has made the log entries before that transaction obsolete.
+	obsoleteLogEndID   atomic.Pointer[string]
+	deadlineExtendedAt time.Time
 	// clock began at plan.now. It stays open only if needsClock is true.
 	clock        *clockTransaction
 	needsClock   bool
@@ -130,7 +132,11 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	j.stopSampling = stopSampling
-	if err := j.waitUntilSwappable(ctx); err != nil {
+	// After a failover, the copy continues while the former primary is down.
+	if !j.progress.isLongCopy {
+		err = j.waitUntilSwappable(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	j.tally = newTally(j.plan)
@@ -168,11 +174,27 @@ func (j *job) fillCopies(ctx context.Context) error {
 		return err
 	}
 	defer j.stager.copySlots.Release(1)
-	limiter, isStaged := j.startThrottle(ctx), make(chan struct{})
+	limiter := j.startThrottle(ctx)
 	j.limiter = limiter
 	defer func() { limiter.stop(); j.limiter = fullSpeed{} }()
+	if j.progress.isLongCopy {
+		err = j.fillLongCopies(ctx, limiter)
+	} else {
+		err = j.fillShortCopies(ctx, limiter)
+	}
+	if err != nil {
+		return err
+	}
+	failpoint.Inject("shadow_after_staging")
+	limiter.setPhase("repairing the rows that changed meanwhile")
+	return j.limitBacklog(ctx)
+}
+
+// fillShortCopies stages the ranges, builds the indexes and counts the rows.
+func (j *job) fillShortCopies(ctx context.Context, limiter *throttle) error {
+	isStaged := make(chan struct{})
 	group, groupContext := panics.NewGroup(ctx)
-	group.Go(func() error { return j.vacuumUntil(groupContext, isStaged) })
+	group.Go(func() error { return j.vacuumUntil(groupContext, j.control, isStaged) })
 	group.Go(func() error {
 		if err := j.stageRanges(groupContext, limiter); err != nil {
 			return err
@@ -184,17 +206,10 @@ func (j *job) fillCopies(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	limiter.setPhase("building the indexes")
-	failpoint.Inject("shadow_before_index_build")
 	if err := j.buildIndexes(ctx, limiter); err != nil {
 		return err
 	}
-	if err := j.countRows(ctx); err != nil {
-		return err
-	}
-	failpoint.Inject("shadow_after_staging")
-	limiter.setPhase("repairing the rows that changed meanwhile")
-	return j.limitBacklog(ctx)
+	return j.countRows(ctx)
 }
 
 // connect opens the sessions, and makes the plan for the primary's schema.
@@ -325,18 +340,21 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,
 		}
 	}
-	return &restartError{cause: err.Error(), isInterruption: j.hasLostSession() && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
+	return &restartError{cause: err.Error(), isInterruption: j.hasLostSession(ctx) && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
 }
 
-func (j *job) hasLostSession() bool {
-	return (j.control != nil && j.control.IsClosed()) ||
+// hasLostSession also asks the database, because an idle session has not noticed a failover.
+func (j *job) hasLostSession(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	return j.control == nil || j.control.Ping(ctx) != nil ||
 		slices.ContainsFunc(j.workers, func(worker *execution.Session) bool { return worker != nil && worker.GetConnection().IsClosed() })
 }
 
 // isResumable is false if progress_J lacks a part of the job's state: a mirror's writes, or the rows for undo.
 // It is also false if the staged rows need a new time.
 func (j *job) isResumable() bool {
-	return !j.mirror.isNeeded && !j.request.AuthorResult.HasAllRows && !j.hasLostClock
+	return !j.mirror.isNeeded && j.canRestoreRows() && !j.hasLostClock
 }
 
 // close ends the job's sessions, and leaves its objects to the cleanup. The proposal's next start can

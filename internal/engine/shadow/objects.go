@@ -21,6 +21,8 @@ func (j *job) createObjects(ctx context.Context) error {
 	}
 	j.startOverloadWatch()
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
+	j.progress.isLongCopy = j.countCopiedRows() >= j.limits.minLongCopyRows
+	j.progress.ranges = map[int][]keyRange{}
 	j.bindScripts()
 	err = j.createSequenceRanges(ctx)
 	if err == nil {
@@ -36,8 +38,13 @@ func (j *job) createObjects(ctx context.Context) error {
 	logs := j.listLogs()
 	var loggedOIDs []uint32
 	for _, rootOID := range slices.Sorted(maps.Keys(logs)) {
+		batch.Queue(`SELECT pgland_shadow.create_log($1, $2::oid, $3)`, j.id, rootOID, logs[rootOID].loggedColumns)
+	}
+	if j.progress.isLongCopy {
+		batch.Queue(`SELECT pgland_shadow.prepare_long_copy($1)`, j.id)
+	}
+	for _, rootOID := range slices.Sorted(maps.Keys(logs)) {
 		log := logs[rootOID]
-		batch.Queue(`SELECT pgland_shadow.create_log($1, $2::oid, $3)`, j.id, rootOID, log.loggedColumns)
 		j.queueLogFunctions(batch, rootOID, log)
 		for _, leaf := range log.leaves {
 			loggedOIDs = append(loggedOIDs, leaf.OID)
@@ -62,11 +69,11 @@ func (j *job) queueCopy(batch *pgx.Batch, t *table) {
 	if t.needsRewrite() {
 		batch.Queue(`SELECT pgland_shadow.create_rewrite_queue($1, $2::oid, $3)`, j.id, t.OID, t.Key)
 	}
-	filledOIDs, _ := t.listIndexes(j.progress.hasHotRow)
+	filledOIDs, _ := t.listIndexes(&j.progress)
 	for _, oid := range filledOIDs {
 		batch.Queue(createIndexSQL, j.id, oid, t.enforcesIndex(oid), 0)
 	}
-	if t.canHaveStaleConflict() {
+	if j.fillsKeyIndex(t) {
 		batch.Queue(completeKeySQL, j.id, t.getKeyIndex().OID)
 	}
 }

@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,30 +17,48 @@ import (
 
 // The kinds of rows in progress_J.
 const (
-	// progressStart has the transaction's time, needsAllLeaves, the plan's digest and hasHotRow.
+	// progressStart has the transaction's time, needsAllLeaves, the plan's digest, hasHotRow and isLongCopy.
 	progressStart = "start"
 	// progressRange has the bounds of a staged range, and progressUnit follows the last of a unit.
 	progressRange = "range"
 	progressUnit  = "unit"
 	// progressRound has a value of job.repairedSnapshot.
 	progressRound = "round"
+	// progressCounts has a value of job.rowCounts, and progressRows keys whose rows are in a rowLog. Only a long copy has them.
+	progressCounts = "counts"
+	progressRows   = "rows"
 	// progressWrites and progressKeys have the hashes in a batchResult.
 	progressWrites = "writes"
 	progressKeys   = "keys"
 )
 
-// progress is the state of an adopted job. A new one has only now and hasHotRow.
+var errLostRows = &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory", isInterruption: true}
+
+// progress is what a job has done, under this server or an earlier one. planDigest is set only if it was adopted.
 type progress struct {
 	now        time.Time
 	planDigest string
 	// hasHotRow is that of primaryload.Monitor when the job's objects were created.
 	hasHotRow bool
-	// isStaged and ranges are by the unit's number.
+	// isLongCopy is true if long_copy.go applies.
+	isLongCopy bool
+	// isStaged, ranges and rowKeys are by the unit's number. Only a long copy adds its own ranges.
 	isStaged map[int]bool
 	ranges   map[int][]keyRange
+	rowKeys  map[int][]string
+	// copiedRowCount and copiedBytes estimate the size of the copies at their adoption.
+	copiedRowCount int64
+	copiedBytes    int64
 }
 
-func (p progress) isAdopted() bool { return p.planDigest != "" }
+func (p *progress) markStaged(unitNumber int) {
+	if p.isStaged == nil {
+		p.isStaged = map[int]bool{}
+	}
+	p.isStaged[unitNumber] = true
+}
+
+func (p *progress) isAdopted() bool { return p.planDigest != "" }
 
 func (j *job) getProgressName() string { return fmt.Sprintf("pgland_shadow.progress_%d", j.id) }
 
@@ -56,10 +75,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 	if err != nil || j.id == 0 {
 		return err
 	}
-	if !j.isResumable() {
-		return &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory", isInterruption: true}
-	}
-	j.progress = progress{isStaged: map[int]bool{}, ranges: map[int][]keyRange{}}
+	j.progress = progress{ranges: map[int][]keyRange{}, rowKeys: map[int][]string{}}
 	var kind string
 	var number int
 	var texts []*string
@@ -70,20 +86,34 @@ func (j *job) adoptJob(ctx context.Context) error {
 			j.needsAllLeaves = *texts[1] == "true"
 			j.progress.planDigest = *texts[2]
 			j.progress.hasHotRow = len(texts) > 3 && *texts[3] == "true"
+			j.progress.isLongCopy = len(texts) > 4 && *texts[4] == "true"
 			return j.progress.now.UnmarshalText([]byte(*texts[0]))
 		case progressRange:
 			j.progress.ranges[number] = append(j.progress.ranges[number], keyRange{texts[0], texts[1]})
 		case progressUnit:
-			j.progress.isStaged[number] = true
+			j.progress.markStaged(number)
 		case progressRound:
 			j.repairedSnapshot = *texts[0]
+		case progressCounts:
+			j.rowCounts = rowCounts{snapshot: *texts[0]}
+			return json.Unmarshal([]byte(*texts[1]), &j.rowCounts.differences)
+		case progressRows:
+			for _, key := range texts {
+				j.progress.rowKeys[number] = append(j.progress.rowKeys[number], *key)
+			}
 		}
 		return nil
 	})
-	if err == nil && !j.progress.isAdopted() {
+	switch {
+	case err != nil:
+		return err
+	case !j.isResumable():
+		return errLostRows
+	case !j.progress.isAdopted():
 		return &restartError{cause: "the database restarted or failed over, or the previous start ended before its first row"}
 	}
-	return err
+	return j.control.QueryRow(ctx, `SELECT coalesce(sum(greatest(reltuples, 0)), 0)::bigint, coalesce(sum(pg_total_relation_size(oid)), 0)::bigint
+		FROM pgland_shadow.relations JOIN pg_class ON oid = own_oid WHERE job_id = $1 AND kind = 'table'`, j.id).Scan(&j.progress.copiedRowCount, &j.progress.copiedBytes)
 }
 
 // computePlanDigest covers all that decides what the job's tables contain.
@@ -106,7 +136,7 @@ func (j *job) recordStart(ctx context.Context) error {
 	}
 	batch := j.beginBatch()
 	batch.queueProgress(progressStart, 0, new(j.now.Format(time.RFC3339Nano)), new(strconv.FormatBool(j.needsAllLeaves)), new(j.computePlanDigest()),
-		new(strconv.FormatBool(j.progress.hasHotRow)))
+		new(strconv.FormatBool(j.progress.hasHotRow)), new(strconv.FormatBool(j.progress.isLongCopy)))
 	batch.queueProgress(progressRound, 0, &j.repairedSnapshot)
 	return batch.commit(ctx, j.workers[0])
 }
@@ -116,6 +146,9 @@ func (j *job) restoreTally(ctx context.Context) error {
 	j.bindScripts()
 	if j.computePlanDigest() != j.progress.planDigest {
 		return &restartError{cause: "the previous start had another plan"}
+	}
+	if !j.isResumable() {
+		return errLostRows
 	}
 	// The previous start may have marked a row, and ended before it added one to the barrier.
 	_, err := j.control.Exec(ctx, changePlaceholdersSQL, j.id, nil, nil)
@@ -129,6 +162,9 @@ func (j *job) restoreTally(ctx context.Context) error {
 			` p WHERE unit = $1 AND hashes IS NOT NULL ORDER BY p.pgland_transaction_id`, s.number).Query(func(rows pgx.Rows) error {
 			return batch.readRecordedResults(rows, s.unit)
 		})
+		if len(j.progress.rowKeys[s.number]) > 0 {
+			batch.Queue(s.deferKeys, j.progress.rowKeys[s.number])
+		}
 		effects := batch.addResult(s.unit)
 		for _, step := range s.steps {
 			if step.kind == kindEffect {
@@ -165,7 +201,7 @@ func (j *job) listUnstagedRanges(ctx context.Context, s *script, lastKey *string
 	if lastKey == nil {
 		return nil, nil
 	}
-	staged := append(slices.Clone(j.progress.ranges[s.number]), keyRange{lastKey, lastKey})
+	staged := append(joinRanges(j.progress.ranges[s.number]), keyRange{lastKey, lastKey})
 	var bounds []*string
 	for _, next := range staged {
 		bounds = append(bounds, next.through)

@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
+const startCopyCountsSQL = `SELECT pgland_shadow.start_copy_counts($1)`
+
 // rowCounts says by how many rows each swapped table exceeds its copy. It comes from one count of
 // both and from triggers on both, so it does not depend on which keys were logged, found or repaired.
 type rowCounts struct {
@@ -17,9 +19,9 @@ type rowCounts struct {
 	differences map[uint32]int64
 }
 
-// countRows follows the staging of the ranges.
+// countRows follows the ranges of a short copy.
 func (j *job) countRows(ctx context.Context) error {
-	_, err := j.control.Exec(ctx, `SELECT pgland_shadow.start_copy_counts($1)`, j.id)
+	_, err := j.control.Exec(ctx, startCopyCountsSQL, j.id)
 	if err != nil {
 		return err
 	}

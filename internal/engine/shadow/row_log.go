@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -126,4 +127,18 @@ func (b *stagingBatch) queueRowWrites(s *script, result *batchResult) {
 		})
 		return err
 	})
+}
+
+// queueRowKeys makes a long copy record the keys of the batch's row writes. A server that adopts it repairs those, which restores the rowLog.
+func (b *stagingBatch) queueRowKeys(s *script) {
+	if s.listRows != "" && b.job.progress.isLongCopy && b.mode == modeStage {
+		b.Queue(fmt.Sprintf(`INSERT INTO %s (kind, unit, texts) SELECT '%s', %d, array_agg(%s) FROM (%s) q HAVING count(*) > 0`,
+			b.job.getProgressName(), progressRows, s.number, originColumn, s.listRows))
+	}
+}
+
+// canRestoreRows reports whether that is possible, or the landing stores no rows. No repair covers the constant unit.
+func (j *job) canRestoreRows() bool {
+	return !j.request.AuthorResult.HasAllRows ||
+		(j.progress.isLongCopy && !slices.ContainsFunc(j.scripts, func(s *script) bool { return s.isConstant && s.listRows != "" }))
 }

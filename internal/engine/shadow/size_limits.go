@@ -4,6 +4,7 @@ import "github.com/pgland/pgland/internal/base/failpoint"
 
 // sizeLimits are the numbers of rows and keys at which a job divides its work. No result depends on them.
 type sizeLimits struct {
+	longCopyLimits
 	// A worker's first range has firstBatchRows. Its later ones follow their duration, between the next two limits.
 	firstBatchRows int
 	minBatchRows   int
@@ -33,6 +34,7 @@ func getSizeLimits() sizeLimits {
 	forced := failpoint.GetForcedPlan()
 	if forced == nil || forced.BatchRowCount == 0 {
 		return sizeLimits{
+			longCopyLimits: getLongCopyLimits(nil),
 			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
 			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500,
 			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500,
@@ -40,6 +42,7 @@ func getSizeLimits() sizeLimits {
 	}
 	rowCount := forced.BatchRowCount
 	limits := sizeLimits{
+		longCopyLimits: getLongCopyLimits(forced),
 		firstBatchRows: rowCount, minBatchRows: rowCount, maxBatchRows: rowCount, rowsPerWorker: 20_000,
 		maxRoundKeys: int64(rowCount), maxDividedKeys: int64(rowCount), partGrowthKeys: 0.5,
 		maxChunkKeys: rowCount, sliceTransactions: 8, fewKeys: 2, maxFencedInserts: int64(rowCount),

@@ -16,7 +16,8 @@ func (j *job) startSpaceMonitor(ctx context.Context) error {
 		return err
 	}
 	j.space = j.stager.Load.WatchSpace(ctx, primaryload.SpaceRequest{
-		TableOIDs: j.listSwappedOIDs(), CopyBytes: j.estimateCopyBytes(j.request.AuthorResult), MinFreeBytes: j.stager.Config.getMinFreeBytes(),
+		TableOIDs: j.listSwappedOIDs(), CopyBytes: max(j.estimateCopyBytes(j.request.AuthorResult)-j.progress.copiedBytes, 0),
+		MinFreeBytes: j.stager.Config.getMinFreeBytes(),
 	}, j.stager.Logger)
 	return j.space.GetRefusal()
 }

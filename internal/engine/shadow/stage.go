@@ -42,6 +42,9 @@ type keyRange struct {
 type rangeCursor struct {
 	mutex  sync.Mutex
 	ranges []keyRange
+	// takenRanges are the parts of the current pass, which ends at endsAt unless that is zero.
+	takenRanges []keyRange
+	endsAt      time.Time
 	// hasStagedRange is true once a worker has committed one of those parts.
 	hasStagedRange atomic.Bool
 }
@@ -49,7 +52,7 @@ type rangeCursor struct {
 func (c *rangeCursor) takeRange(ctx context.Context, connection *pgx.Conn, s *script, rowCount int) (after, through *string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.ranges) == 0 {
+	if len(c.ranges) == 0 || (len(c.takenRanges) > 0 && !c.endsAt.IsZero() && time.Now().After(c.endsAt)) {
 		return nil, nil, nil
 	}
 	rest := c.ranges[0]
@@ -64,7 +67,9 @@ func (c *rangeCursor) takeRange(ctx context.Context, connection *pgx.Conn, s *sc
 	if through == nil || *through == *rest.through {
 		c.ranges = c.ranges[1:]
 	}
-	return rest.after, cmp.Or(through, rest.through), nil
+	through = cmp.Or(through, rest.through)
+	c.takenRanges = append(c.takenRanges, keyRange{rest.after, through})
+	return rest.after, through, nil
 }
 
 func selectVariant(variants [2]string, after *string) string {
@@ -113,6 +118,7 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 		if err != nil {
 			return err
 		}
+		j.progress.markStaged(s.number)
 	}
 	// The plans were made for large batches.
 	for _, worker := range j.workers {
@@ -131,23 +137,32 @@ func (j *job) stageUnit(ctx context.Context, s *script, workers []*execution.Ses
 	case s.table == nil || (j.findings != nil && len(s.steps) == 0 && !j.comparesOwnRows(s.table)):
 		return nil
 	}
+	return j.stagePasses(ctx, s, func(cursor *rangeCursor) error {
+		group, ctx := panics.NewGroup(ctx)
+		for _, worker := range workers {
+			group.Go(func() error { return j.runWorker(ctx, worker, s, cursor, limiter) })
+		}
+		return group.Wait()
+	})
+}
+
+// openCursor returns a cursor for the keys of s that are not staged, up to the last one that exists now.
+func (j *job) openCursor(ctx context.Context, s *script) (*rangeCursor, error) {
 	cursor := &rangeCursor{}
 	var lastKey *string
 	batch := &pgx.Batch{}
 	batch.Queue(allowScansSQL, "off")
 	batch.Queue(s.findLastKey).Query(scanOptional(&lastKey))
-	err := workers[0].GetConnection().SendBatch(ctx, batch).Close()
+	err := j.workers[0].GetConnection().SendBatch(ctx, batch).Close()
 	if err == nil {
 		cursor.ranges, err = j.listUnstagedRanges(ctx, s, lastKey)
 	}
-	if err != nil {
-		return err
-	}
-	group, ctx := panics.NewGroup(ctx)
-	for _, worker := range workers {
-		group.Go(func() error { return j.runWorker(ctx, worker, s, cursor, limiter) })
-	}
-	return group.Wait()
+	return cursor, err
+}
+
+// adaptRowCount returns the size of the next batch, which should take duration. The last had rowCount rows and took elapsed.
+func adaptRowCount(rowCount int, elapsed, duration time.Duration) int {
+	return (rowCount + int(float64(rowCount)*float64(duration)/float64(elapsed))) / 2
 }
 
 func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter pacer) error {
@@ -176,7 +191,7 @@ func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *scrip
 				return err
 			}
 		}
-		rowCount = min(max((rowCount+int(float64(rowCount)*float64(duration)/float64(elapsed)))/2, j.limits.minBatchRows), j.limits.maxBatchRows)
+		rowCount = min(max(adaptRowCount(rowCount, elapsed, duration), j.limits.minBatchRows), j.limits.maxBatchRows)
 	}
 }
 

@@ -56,8 +56,9 @@ type Stager struct {
 	rewriteSlots *semaphore.Weighted
 	// runningRewrites has keys of the type rewrite.
 	runningRewrites sync.Map
-	// adjustLimits is nil except in tests.
+	// adjustLimits and afterPass are nil except in tests.
 	adjustLimits func(*sizeLimits)
+	afterPass    func()
 }
 
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.

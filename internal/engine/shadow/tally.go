@@ -53,9 +53,9 @@ type counterName struct {
 
 // keyCounter is a multiset of key hashes, at 8 bytes an element.
 type keyCounter struct {
-	// staged has the hashes from the ranges, in shards that are sorted on first use.
-	staged   [256][]int64
-	isSorted [256]bool
+	// staged has the hashes from the ranges, in shards that are sorted on use. sortedCounts has the length of each sorted prefix.
+	staged       [256][]int64
+	sortedCounts [256]int
 	// repaired overrides the count in staged.
 	repaired map[int64]int64
 	total    int64
@@ -63,15 +63,26 @@ type keyCounter struct {
 
 func (c *keyCounter) add(hashes []int64) {
 	for _, hash := range hashes {
-		c.staged[hash&0xff], c.isSorted[hash&0xff] = append(c.staged[hash&0xff], hash), false
+		c.staged[hash&0xff] = append(c.staged[hash&0xff], hash)
 	}
 	c.total += int64(len(hashes))
 }
 
+// sortShard merges the added hashes into the sorted prefix, because a long copy adds some before each round.
 func (c *keyCounter) sortShard(index int) {
-	if !c.isSorted[index] {
-		slices.Sort(c.staged[index])
-		c.isSorted[index] = true
+	shard := c.staged[index]
+	sortedCount := c.sortedCounts[index]
+	c.sortedCounts[index] = len(shard)
+	slices.Sort(shard[sortedCount:])
+	if sortedCount == 0 {
+		return
+	}
+	added := slices.Clone(shard[sortedCount:])
+	for addedCount := len(added); addedCount > 0; addedCount-- {
+		position, _ := slices.BinarySearch(shard[:sortedCount], added[addedCount-1])
+		copy(shard[position+addedCount:], shard[position:sortedCount])
+		shard[position+addedCount-1] = added[addedCount-1]
+		sortedCount = position
 	}
 }
 

@@ -97,15 +97,17 @@ func (t *throttle) setPhase(phase string) {
 }
 
 func (t *throttle) describeProgress(activeTime time.Duration, stopCause, slowCause string) string {
-	share := min(float64(t.stagedRowCount.Load())/float64(max(t.job.countCopiedRows(), 1)), 0.99)
+	stagedCount := float64(t.stagedRowCount.Load())
+	share := min((stagedCount+float64(t.job.progress.copiedRowCount))/float64(max(t.job.countCopiedRows(), 1)), 0.99)
 	progress := fmt.Sprintf("staged %.0f%% of about %d rows", 100*share, t.job.countCopiedRows())
 	if phase := t.phase.Load(); phase != nil {
 		progress, share = *phase, 0
 	}
 	if stopCause != "" {
 		return progress + "; " + stopCause
-	} else if share > 0 {
-		progress += fmt.Sprintf(", %s left", time.Duration(float64(activeTime)*(1/share-1)).Round(time.Second))
+	} else if share > 0 && stagedCount > 0 {
+		remainingCount := (1 - share) * float64(t.job.countCopiedRows())
+		progress += fmt.Sprintf(", %s left", time.Duration(float64(activeTime)*remainingCount/stagedCount).Round(time.Second))
 	}
 	if slowCause != "" {
 		progress += "; slowed by " + slowCause

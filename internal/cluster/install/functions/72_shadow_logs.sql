@@ -85,8 +85,9 @@ BEGIN
       RETURN NEW;
     END$body$,
     CASE WHEN NOT has_all_updates THEN format('IF %s THEN RETURN NULL; END IF;', pgland_shadow.format_is_unchanged(watched_columns)) END,
-    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('OLD.%I', logged_columns)),
-    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('NEW.%I', logged_columns)),
+    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('OLD.%I', logged_columns) || pgland_shadow.format_logged_difference(log, format(
+      $sql$CASE WHEN TG_OP OPERATOR(pg_catalog.=) 'DELETE' OR NOT %s THEN -1 END$sql$, pgland_shadow.format_is_unchanged(logged_columns)))),
+    format(add_row, log, changes, ', ' || pgland_shadow.format_columns('NEW.%I', logged_columns) || pgland_shadow.format_logged_difference(log, '1')),
     pgland_shadow.format_is_unchanged(logged_columns),
     (SELECT pgland_shadow.format_mirror_call(
        job, root, pgland_shadow.format_columns('coalesce(NEW.%1$I, OLD.%1$I)', key_columns), pgland_shadow.format_is_unchanged(key_columns))
@@ -114,7 +115,7 @@ DECLARE
 BEGIN
   PERFORM pgland_shadow.require_service();
   -- Equal values of these types are identical, and their JSON text depends on no setting.
-  SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO column_list FROM pg_attribute WHERE attrelid = log AND attnum > 2
+  SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) INTO column_list FROM pg_attribute WHERE attrelid = log AND attnum > 2 AND attname <> 'pgland_difference'
     HAVING bool_and(atttypid = ANY ('{int2, int4, int8, uuid, text, varchar, bool, date, timestamp, timestamptz}'::regtype[]));
   IF NOT FOUND THEN
     RETURN false;
@@ -140,7 +141,8 @@ BEGIN
     SELECT string_agg((
       SELECT string_agg(format(CASE WHEN value IS NULL THEN '%%s.%%I IS NULL' ELSE '%%s.%%I OPERATOR(pg_catalog.=) %%L%%s' END,
                                version, attname, value, CASE WHEN attcollation <> 0 THEN ' COLLATE pg_catalog."C"' END), ' AND ')
-      FROM pg_attribute JOIN jsonb_each_text(to_jsonb(entry.*)) ON key = attname, unnest('{OLD, NEW}'::text[]) version WHERE attrelid = $1 AND attnum > 2), ' OR ')
+      FROM pg_attribute JOIN jsonb_each_text(to_jsonb(entry.*)) ON key = attname, unnest('{OLD, NEW}'::text[]) version
+      WHERE attrelid = $1 AND attnum > 2 AND attname <> 'pgland_difference'), ' OR ')
     FROM %s entry WHERE pgland_transaction_id = pgland_shadow.get_hot_row_id()$sql$, log) INTO condition USING log;
   RETURN '(' || condition || ')' || CASE WHEN watched_columns = '{}' THEN '' ELSE ' AND ' || pgland_shadow.format_is_unchanged(watched_columns) END;
 END $$;
