@@ -48,6 +48,9 @@ func getLongCopyLimits(forced *failpoint.ForcedPlan) longCopyLimits {
 	if forced != nil && forced.DrawBoolean("long copy") {
 		return longCopyLimits{passDuration: time.Millisecond, maxCountedRows: forced.BatchRowCount}
 	}
+	if failpoint.IsEnabled("shadow_long_copy") {
+		return longCopyLimits{passDuration: time.Millisecond, maxCountedRows: 1000}
+	}
 	return longCopyLimits{minLongCopyRows: maxBuiltRows, passDuration: 10 * time.Second, maxCountedRows: 1_000_000}
 }
 

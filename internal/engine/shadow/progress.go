@@ -24,15 +24,14 @@ const (
 	progressUnit  = "unit"
 	// progressRound has a value of job.repairedSnapshot.
 	progressRound = "round"
-	// progressCounts has a value of job.rowCounts, and progressRows keys whose rows are in a rowLog. Only a long copy has them.
-	progressCounts = "counts"
-	progressRows   = "rows"
+	// progressCounts has a value of job.rowCounts, and the next two are from queueRowKeys. Only a long copy has them.
+	progressCounts      = "counts"
+	progressRows        = "rows"
+	progressConstantRow = "constant row"
 	// progressWrites and progressKeys have the hashes in a batchResult.
 	progressWrites = "writes"
 	progressKeys   = "keys"
 )
-
-var errLostRows = &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory", isInterruption: true}
 
 // progress is what a job has done, under this server or an earlier one. planDigest is set only if it was adopted.
 type progress struct {
@@ -108,7 +107,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 	case err != nil:
 		return err
 	case !j.isResumable():
-		return errLostRows
+		return &restartError{cause: "the previous start was interrupted, and had the rows for undo only in memory", isInterruption: true}
 	case !j.progress.isAdopted():
 		return &restartError{cause: "the database restarted or failed over, or the previous start ended before its first row"}
 	}
@@ -147,9 +146,6 @@ func (j *job) restoreTally(ctx context.Context) error {
 	if j.computePlanDigest() != j.progress.planDigest {
 		return &restartError{cause: "the previous start had another plan"}
 	}
-	if !j.isResumable() {
-		return errLostRows
-	}
 	// The previous start may have marked a row, and ended before it added one to the barrier.
 	_, err := j.control.Exec(ctx, changePlaceholdersSQL, j.id, nil, nil)
 	if err != nil {
@@ -162,9 +158,7 @@ func (j *job) restoreTally(ctx context.Context) error {
 			` p WHERE unit = $1 AND hashes IS NOT NULL ORDER BY p.pgland_transaction_id`, s.number).Query(func(rows pgx.Rows) error {
 			return batch.readRecordedResults(rows, s.unit)
 		})
-		if len(j.progress.rowKeys[s.number]) > 0 {
-			batch.Queue(s.deferKeys, j.progress.rowKeys[s.number])
-		}
+		batch.queueRowRestoration(s)
 		effects := batch.addResult(s.unit)
 		for _, step := range s.steps {
 			if step.kind == kindEffect {

@@ -112,7 +112,12 @@ func compareSources(a, b sourceKey) int {
 
 // queueRowWrites adds the batch's row writes to result.
 func (b *stagingBatch) queueRowWrites(s *script, result *batchResult) {
-	b.Queue(s.listRows).Query(func(rows pgx.Rows) error {
+	b.queueRowQuery(s, s.listRows, result)
+}
+
+// queueRowQuery adds to result the row writes that sql returns, in the form of s.listRows.
+func (b *stagingBatch) queueRowQuery(s *script, sql string, result *batchResult) {
+	b.Queue(sql).Query(func(rows pgx.Rows) error {
 		var write rowlog.Write
 		var tableOID uint32
 		var origin string
@@ -129,16 +134,30 @@ func (b *stagingBatch) queueRowWrites(s *script, result *batchResult) {
 	})
 }
 
-// queueRowKeys makes a long copy record the keys of the batch's row writes. A server that adopts it repairs those, which restores the rowLog.
+// queueRowKeys makes a long copy record the keys of the batch's row writes. No repair covers the constant unit, so that records the writes.
 func (b *stagingBatch) queueRowKeys(s *script) {
-	if s.listRows != "" && b.job.progress.isLongCopy && b.mode == modeStage {
-		b.Queue(fmt.Sprintf(`INSERT INTO %s (kind, unit, texts) SELECT '%s', %d, array_agg(%s) FROM (%s) q HAVING count(*) > 0`,
-			b.job.getProgressName(), progressRows, s.number, originColumn, s.listRows))
+	if s.listRows == "" || !b.job.progress.isLongCopy || b.mode != modeStage {
+		return
+	}
+	query := fmt.Sprintf(`'%s', array_agg(%s) FROM (%s) q HAVING count(*) > 0`, progressRows, originColumn, s.listRows)
+	if s.isConstant {
+		query = fmt.Sprintf(`'%s', ARRAY[table_oid::text, statement_position::text, new_row, %s] FROM (%s) q`, progressConstantRow, originColumn, s.listRows)
+	}
+	b.Queue(fmt.Sprintf(`INSERT INTO %s (unit, kind, texts) SELECT %d, %s`, b.job.getProgressName(), s.number, query))
+}
+
+// queueRowRestoration gives an adopted job the row writes of s, some of them only with the next round.
+func (b *stagingBatch) queueRowRestoration(s *script) {
+	if len(b.job.progress.rowKeys[s.number]) > 0 {
+		b.Queue(s.deferKeys, b.job.progress.rowKeys[s.number])
+	}
+	if s.isConstant && s.listRows != "" {
+		b.queueRowQuery(s, fmt.Sprintf(`SELECT texts[1]::oid, texts[2]::integer, NULL::text, texts[3], true, texts[4] FROM %s WHERE kind = '%s' ORDER BY ctid`,
+			b.job.getProgressName(), progressConstantRow), b.addResult(s.unit))
 	}
 }
 
-// canRestoreRows reports whether that is possible, or the landing stores no rows. No repair covers the constant unit.
+// canRestoreRows is false if the job has rows for undo, and has them only in memory.
 func (j *job) canRestoreRows() bool {
-	return !j.request.AuthorResult.HasAllRows ||
-		(j.progress.isLongCopy && !slices.ContainsFunc(j.scripts, func(s *script) bool { return s.isConstant && s.listRows != "" }))
+	return !j.request.AuthorResult.HasAllRows || j.progress.isLongCopy
 }

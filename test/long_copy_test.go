@@ -1,0 +1,56 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+// The server stops between two passes of a long copy, and the fault strikes there. One job must land the proposal.
+func TestLongCopyResumesAfterEachFault(t *testing.T) {
+	t.Parallel()
+	const longCopyFailpoint = "shadow_long_copy=on"
+	for name, injectFault := range map[string]func(*harness){
+		"server crash": func(h *harness) {
+			require.NoError(h.t, h.Servers[0].Kill(h.ctx))
+			h.restartServer(longCopyFailpoint)
+		},
+		"primary crash": func(h *harness) {
+			require.NoError(h.t, h.Nodes[0].Kill(h.ctx))
+			require.NoError(h.t, h.Nodes[0].Restart(h.ctx))
+		},
+		"failover": func(h *harness) {
+			primary, err := h.WaitForReplication(h.ctx)
+			require.NoError(h.t, err)
+			require.NoError(h.t, primary.Kill(h.ctx))
+			_, err = h.Failover(h.ctx)
+			require.NoError(h.t, err)
+			require.NoError(h.t, h.Rejoin(h.ctx, primary))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, stopCustomer := newShadowHarness(t, alwaysShadow)
+			source := fmt.Sprintf(addPointsFormat, 1)
+			id := h.rehearse(source)
+			h.restartServer(longCopyFailpoint, "shadow_after_pass=stop")
+			_, _ = h.api.RequestLanding(h.ctx, id) // startLanding repeats the request.
+			landing := h.startLanding(source, id)
+			h.waitForFailpoint()
+			injectFault(h)
+			h.database.Reset()
+			require.NoError(t, h.Servers[0].Resume())
+
+			landing.requireOutcome(t, "")
+			require.Equal(t, model.StrategyShadow, landing.proposal.Strategy, "%+v", landing.proposal.Attempts)
+			require.EqualValues(t, 1, h.queryInteger(`SELECT last_job_id FROM pgland_shadow.counter`), "%+v", landing.proposal.Attempts)
+			require.EqualValues(t, walletCount, h.queryInteger(`SELECT count(*) FROM wallets WHERE points = 1`))
+			h.waitForShadowCleanup()
+			stopCustomer()
+			require.NoError(t, h.finishChecker().Err())
+		})
+	}
+}
