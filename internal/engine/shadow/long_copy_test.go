@@ -18,7 +18,7 @@ const (
 	longCopySchemaSQL   = familySQL + `
 		CREATE TABLE receipts (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id); INSERT INTO parents VALUES (0, false);
 		CREATE TABLE receipts_1 PARTITION OF receipts FOR VALUES FROM (MINVALUE) TO (500); CREATE TABLE receipts_2 PARTITION OF receipts DEFAULT;
-		INSERT INTO receipts SELECT i, 0 FROM generate_series(1, 1000) i;`
+		INSERT INTO receipts SELECT i, -(i % 2) FROM generate_series(1, 1000) i;`
 	longCopyChange = `UPDATE parents SET is_old = NOT is_old WHERE id % 3 = 0;
 		DELETE FROM receipts WHERE id > 0 AND amount < 0;
 		WITH raised AS (UPDATE children c SET value = value + 1 FROM parents p WHERE p.id = parent_id AND p.is_old RETURNING c.id, c.value)
@@ -124,14 +124,12 @@ func TestLongCopyTrimsItsLogAndExtendsItsDeadline(t *testing.T) {
 	assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 7 AND points = 1`))
 }
 
-// The promoted standby lacks the last passes and the customer's write beside them.
+// The promoted standby lacks the last passes and the customer's write beside them. It is then the cluster's only node.
 func TestLongCopyResumesOnAPromotedStandby(t *testing.T) {
 	t.Parallel()
-	f, cluster := startLeaderOfCluster(t, 1, "")
+	f, cluster := startLeaderOfCluster(t, 2, "")
 	f.declareNoIncrementalReaders()
 	request := f.submit(addPoint)
-	f.Exec(t, `ALTER SYSTEM SET synchronous_standby_names = ''`)
-	f.Exec(t, `SELECT pg_reload_conf()`)
 	standby := cluster.Standbys[0]
 	standby.Exec(t, `ALTER SYSTEM SET synchronous_standby_names = ''`)
 	passCount := 0
@@ -146,6 +144,7 @@ func TestLongCopyResumesOnAPromotedStandby(t *testing.T) {
 			f.write(`UPDATE accounts SET balance = 7 WHERE id = 2`)
 		case 6:
 			cluster.Primary.Kill(t)
+			cluster.Standbys[1].Kill(t)
 			standby.Start(t)
 			standby.Promote(t)
 			f.Database = &installtest.Database{Database: standby.Database}
