@@ -22,7 +22,6 @@ func (j *job) createObjects(ctx context.Context) error {
 	j.startOverloadWatch()
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.progress.isLongCopy = j.countCopiedRows() >= j.limits.minLongCopyRows
-	j.progress.ranges = map[int][]keyRange{}
 	j.bindScripts()
 	err = j.createSequenceRanges(ctx)
 	if err == nil {

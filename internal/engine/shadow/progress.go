@@ -50,11 +50,8 @@ type progress struct {
 	copiedBytes    int64
 }
 
-func (p *progress) markStaged(unitNumber int) {
-	if p.isStaged == nil {
-		p.isStaged = map[int]bool{}
-	}
-	p.isStaged[unitNumber] = true
+func newProgress() progress {
+	return progress{isStaged: map[int]bool{}, ranges: map[int][]keyRange{}, rowKeys: map[int][]string{}}
 }
 
 func (p *progress) isAdopted() bool { return p.planDigest != "" }
@@ -69,12 +66,12 @@ func (b *stagingBatch) queueProgress(kind string, unitNumber int, texts ...*stri
 
 // adoptJob takes over the proposal's unfinished job, if there is one.
 func (j *job) adoptJob(ctx context.Context) error {
+	j.progress = newProgress()
 	err := j.control.QueryRow(ctx, `SELECT coalesce(job, 0), coalesce(secret, '') FROM pgland_shadow.adopt_job($1, $2)`,
 		j.request.Lease.ProposalID, j.request.Lease.Token).Scan(&j.id, &j.secret)
 	if err != nil || j.id == 0 {
 		return err
 	}
-	j.progress = progress{ranges: map[int][]keyRange{}, rowKeys: map[int][]string{}}
 	var kind string
 	var number int
 	var texts []*string
@@ -90,7 +87,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 		case progressRange:
 			j.progress.ranges[number] = append(j.progress.ranges[number], keyRange{texts[0], texts[1]})
 		case progressUnit:
-			j.progress.markStaged(number)
+			j.progress.isStaged[number] = true
 		case progressRound:
 			j.repairedSnapshot = *texts[0]
 		case progressCounts:

@@ -118,7 +118,10 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 		if err != nil {
 			return err
 		}
-		j.progress.markStaged(s.number)
+		// A comparison can stage the ranges twice.
+		if j.findings == nil {
+			j.progress.isStaged[s.number] = true
+		}
 	}
 	// The plans were made for large batches.
 	for _, worker := range j.workers {
