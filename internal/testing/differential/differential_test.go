@@ -51,7 +51,7 @@ const (
 
 // largeTablePoints are failpoints that only large tables reach in production.
 // A run with that many landings under "shadow" requires one after each.
-var largeTablePoints = map[string]int{"shadow_after_chunk": 30, "shadow_after_deferral": 300}
+var largeTablePoints = map[string]int{"shadow_after_chunk": 30, "shadow_after_deferral": 300, "shadow_after_pass": 30}
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
