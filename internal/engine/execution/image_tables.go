@@ -2,6 +2,7 @@ package execution
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -29,16 +30,27 @@ func (i imageTable) getName() string {
 // hasSeveralRelations reports whether query can join a row image with anything.
 func hasSeveralRelations(query proposal.Query) bool {
 	statements, _ := syntax.Parse(query.SQL) // Query.Rewrite reports the error.
-	relationCount := 0
-	for _, statement := range statements {
-		syntax.Walk(statement.Node, func(node any) bool {
-			if _, isRelation := node.(*pg.RangeVar); isRelation {
-				relationCount++
-			}
-			return true
-		})
+	return slices.ContainsFunc(statements, func(statement syntax.Statement) bool { return canJoinRelations(statement.Node.GetSelectStmt()) })
+}
+
+// canJoinRelations examines the subqueries of a query without FROM one by one, because each runs once. query is nil for another statement.
+func canJoinRelations(query *pg.SelectStmt) (canJoin bool) {
+	if query == nil {
+		return true
 	}
-	return relationCount > 1
+	hasOnlySubqueries := query.Op == pg.SetOperation_SETOP_NONE && len(query.FromClause) == 0 && query.WithClause == nil
+	relationCount := 0
+	syntax.WalkChildren(query, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.SelectStmt:
+			canJoin = canJoin || hasOnlySubqueries && canJoinRelations(node)
+			return !hasOnlySubqueries
+		case *pg.RangeVar:
+			relationCount++
+		}
+		return true
+	})
+	return canJoin || relationCount > 1
 }
 
 // queueImageTableCreation creates those image tables of step that do not exist.

@@ -132,6 +132,8 @@ type Start struct {
 	// Now is the value of now().
 	Now             time.Time
 	HasLoginTrigger bool
+	// HasPrivateSequences is true if other sessions' calls of nextval cannot affect the execution.
+	HasPrivateSequences bool
 }
 
 // Hooks are the caller's parts of a rehearsal. Each is optional.
@@ -187,7 +189,8 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	program.Dependencies.IsOpaque = analysis.IsOpaque()
 	program.Dependencies.SoleWriters = analysis.ListSoleWriters()
 	program.CascadeWriters = analysis.ListCascadeWriters()
-	err = transaction.FindSmallStatements(ctx)
+	sequenceNames := listSharedSequences(program, hooks, getPreliminary)
+	estimatedRowCount, err := transaction.FindSmallStatements(ctx, len(sequenceNames) > 0)
 	if err == nil {
 		err = transaction.StartTrace(ctx, analysis)
 	}
@@ -201,8 +204,12 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	stopPrescans := replay.startPrescans(ctx, program, hooks.Connect)
 	defer stopPrescans()
 	if hooks.StartBesideFile != nil {
-		stop := hooks.StartBesideFile(ctx, Start{Program: program, Footprint: getPreliminary(), Now: transaction.StartedAt, HasLoginTrigger: session.HasLoginTrigger()})
-		defer stop()
+		start := Start{Program: program, Footprint: getPreliminary(), Now: transaction.StartedAt, HasLoginTrigger: session.HasLoginTrigger()}
+		start.HasPrivateSequences, err = replay.usePrivateSequences(ctx, sequenceNames, estimatedRowCount)
+		defer hooks.StartBesideFile(ctx, start)()
+	}
+	if err != nil {
+		return nil, err
 	}
 	outcome, err := executeProgram(ctx, transaction, program)
 	if err != nil {

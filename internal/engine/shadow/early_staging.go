@@ -96,7 +96,7 @@ func (a Assessor) stageEarly(ctx context.Context, start rehearsal.Start, rule ov
 	close(a.early.isStarted)
 	trial.plan, err = newPlan(ctx, trial.workers[0].GetConnection(), program, assumeLargeWrites(program, start.Footprint), start.Now, a.Config)
 	// The file could see the gaps that staging leaves in a sequence.
-	if err != nil || trial.UsesSequences {
+	if err != nil || trial.UsesSequences && !start.HasPrivateSequences {
 		return err
 	}
 	trial.bindScripts()
