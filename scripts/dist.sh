@@ -40,6 +40,7 @@ write_file lib/sysusers.d/pgland.conf <packaging/systemd/sysusers.conf
 "$pgland" completion fish | write_file share/fish/vendor_completions.d/pgland.fish
 print_third_party_notices | write_file share/doc/pgland/THIRD_PARTY_NOTICES
 cp -r --no-preserve=mode docs/. examples "$tree/share/doc/pgland"
+rm "$tree/share/doc/pgland/embed.go"
 
 # A source tree without Git metadata has the version "(devel)".
 version=$(go version -m "$pgland" | awk '$1 == "mod" { print $3 }')

@@ -7,7 +7,7 @@ func addCommands(root *cobra.Command) {
 	root.AddCommand(
 		newSubmitCommand(), newLandCommand(), newRunCommand(), newLintCommand(), newDiffCommand(),
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
-		newRowsCommand(), newUndoCommand(), newForgetCommand(),
+		newRowsCommand(), newUndoCommand(), newForgetCommand(), newExplainCommand(),
 		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(), newDeclareCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),

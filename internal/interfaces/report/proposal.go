@@ -253,6 +253,7 @@ func writeRefusal(output io.Writer, refusal *model.Refusal, source string) {
 	writeField("Table", refusal.Table)
 	writeField("Keys", formatKeys(refusal.Keys, refusal.KeyCount))
 	writeField("Details", details)
+	writeField("Manual", "pgland explain "+string(refusal.Reason))
 }
 
 // GetSourceLine returns line number lineNumber of source, counted from 1, escaped
