@@ -12,7 +12,7 @@ import (
 
 var (
 	repository        = os.DirFS("../../..")
-	sourceDirectories = []string{"client", "cmd", "examples", "internal", "model", "packaging", "scripts", "test"}
+	sourceDirectories = []string{"client", "cmd", "docs", "examples", "internal", "model", "packaging", "scripts", "test"}
 )
 
 // readFiles returns the contents of the files under roots by their paths. With

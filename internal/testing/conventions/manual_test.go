@@ -77,11 +77,13 @@ func TestReadmeLinksToEveryPage(t *testing.T) {
 	}
 }
 
-// readSource returns the text of all source files except this package's.
+// readSource returns the text of all source files except this package's and the manual.
 func readSource(t *testing.T, extensions ...string) string {
 	t.Helper()
 	files := readFiles(t, sourceDirectories, extensions...)
-	maps.DeleteFunc(files, func(filePath, _ string) bool { return path.Dir(filePath) == "internal/testing/conventions" })
+	maps.DeleteFunc(files, func(filePath, _ string) bool {
+		return path.Dir(filePath) == "internal/testing/conventions" || strings.HasPrefix(filePath, "docs/")
+	})
 	return strings.Join(slices.Collect(maps.Values(files)), "\n")
 }
 
