@@ -117,3 +117,9 @@ Earlier versions on the same day gave these results.
 By the stricter definition of a regained rate, ten single seconds in a row at 90%, the last ten failovers took 0 to 18 s, with a median of 7 s. Without proposals nine took 0 s and one 23 s.
 
 A fence of 48 busy rows still often deadlocks when customers' commits take 15 ms. At 300 transactions/s, 36 to 58% of its attempts committed, and at 500 only 2%.
+
+## A livelock of the agent's own threads
+
+On two cores, two agents each kept one core busy for 150 s from their start, in `runtime.casgstatus` and `runtime.lock2`, while other threads of the same process were runnable.
+Go's runtime busy-waits for another thread there, and `SCHED_FIFO` has no time slices. The agent now uses `SCHED_RR`, which should bound such a wait to one slice of 100 ms.
+The livelock was seen once, and was not reproduced, so the test checks only the policy.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // startSiblings returns a set of two processes: one sleeps as in a spinlock, and one as in a wait for its client.
@@ -76,4 +77,12 @@ func TestRoundRaisesOnlyAFewRunnableProcessesAtOnce(t *testing.T) {
 	assert.Equal(t, []Priority{priorityInherited, priorityInherited, priorityNormal}, priorities)
 	assert.False(t, current.isLight[pids[1]])
 	assert.Equal(t, priorityNormal, readPriority(pids[1]))
+}
+
+func TestThreadsOfTheAgentShareACPU(t *testing.T) {
+	_, _, idlePID := startSiblings(t)
+	require.NoError(t, setPriority(idlePID, priorityAgent, 0))
+	attributes, err := unix.SchedGetAttr(idlePID, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, unix.SCHED_RR, attributes.Policy)
 }

@@ -26,8 +26,9 @@ func setPriority(threadID int, priority Priority, flags uint64) error {
 	if priority == priorityNormal {
 		next.Policy = unix.SCHED_NORMAL
 	}
-	if priority == priorityInherited {
-		// If the agent stops during a round, the node's processes still share the CPUs.
+	if priority == priorityInherited || priority == priorityAgent {
+		// If the agent stops during a round, the node's processes still share the CPUs. A thread of Go's runtime
+		// can busy-wait for another of the agent's threads, which SCHED_FIFO would never run on the same CPU.
 		next.Policy = unix.SCHED_RR
 	}
 	err = unix.SchedSetAttr(threadID, &next, 0)

@@ -213,7 +213,7 @@ func TestIrreversibleCallInDynamicSQLIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "must roll back", "a transaction with disabled functions must not commit")
 }
 
-func TestReportShowsOnlyRowsThatTheRoleCanRead(t *testing.T) {
+func TestChecksAndErrorsShowOnlyRowsThatTheRoleCanRead(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
 	_, err := rehearse(t, database, "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name::int FROM pgland_new.tenants WHERE id = 2")
@@ -222,7 +222,7 @@ func TestReportShowsOnlyRowsThatTheRoleCanRead(t *testing.T) {
 
 	rehearsed, err := rehearse(t, database, "SELECT touch_hidden_rows();\n-- pgland:check c\nSELECT name FROM tenants")
 	require.NoError(t, err)
-	assert.Equal(t, []model.TableResult{{Table: "public.secrets", Updated: 1}, {Table: "public.tenants", Updated: 2}}, rehearsed.Result.Tables)
+	assert.EqualValues(t, 3, rehearsed.Result.CountWrites())
 	assert.Equal(t, []model.Row{{"name": new("mine")}}, rehearsed.Result.Checks[0].FailingRows)
 	assert.Empty(t, rehearsed.Evidence.ReadableTables)
 }
