@@ -102,6 +102,7 @@ func (s *Store) SendHeartbeat(ctx context.Context, heartbeat Heartbeat) (isLeade
 		s.heartbeats.addHeartbeat(time.Now())
 		return nil
 	})
+	queueExitedLeaderRemoval(batch, heartbeat.ServerID)
 	batch.Queue(`
 		INSERT INTO pgland.leader (server_id, heartbeat_at, is_feed_streaming)
 		SELECT $1, now(), $3 WHERE NOT EXISTS (SELECT FROM pgland.leader WHERE server_id <> $1 AND `+isRecent("$2")+`)
