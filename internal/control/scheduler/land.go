@@ -115,6 +115,7 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
+	request.IsSchemaUnchanged = !decision.hasSchemaChanged
 	current := &workspaces{job: j, request: request, inPlace: j.lander.NewLanding(request)}
 	defer current.close(ctx)
 	current.inPlace.RecordSeal(decision.result)

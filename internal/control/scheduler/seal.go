@@ -30,6 +30,8 @@ type sealDecision struct {
 	attempt        model.Attempt
 	result         seal.Result
 	rehearsesAgain bool
+	// hasSchemaChanged is true if DDL may have affected the rehearsal's objects.
+	hasSchemaChanged bool
 }
 
 // sealRehearsal compares the newest rehearsal with the commits since its branch
@@ -51,7 +53,7 @@ func (t *term) sealRehearsal(ctx context.Context, newest *watchedRehearsal, job 
 	if hasSchemaChanged || couldPassAgain(newest, result, minRate) {
 		result = waitForSeal(ctx, newest.watch)
 	}
-	decision := sealDecision{result: result, attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
+	decision := sealDecision{result: result, hasSchemaChanged: hasSchemaChanged, attempt: model.Attempt{Stage: model.StageSeal, StartedAt: startedAt, Outcome: "passed"}}
 	if len(result.Conflicts) > 0 {
 		decision.rehearsesAgain = job.RehearsalCount < maxRehearsalCount && !isLikelyOverwrite(result.Conflicts, newest.evidence.Baseline) &&
 			(couldPassAgain(newest, result, minRate) || hasSchemaChanged)

@@ -22,6 +22,8 @@ const (
 	maxLandingJobs      = 256
 	maintenanceInterval = time.Second
 	dumpMembersInterval = 10 * time.Second
+	// minPreparationInterval limits the logins for a role whose sessions cannot be opened or kept.
+	minPreparationInterval = 50 * time.Millisecond
 )
 
 // term is a period in which this server is the leader on one primary.
@@ -68,7 +70,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	s.metrics.isLeader.Set(1)
 	s.isLeader.Store(true)
 	t.tasks.Go(func() { t.runFeed(ctx) })
-	t.tasks.Go(func() { _ = t.lander.Preconnect(ctx) }) // A landing repeats what failed, and reports the error.
+	t.tasks.Go(func() { t.prepareSessions(ctx) })
 	t.tasks.Go(func() {
 		rehearsed, unsubscribe := s.Store.Subscribe(store.SignalLandingWork)
 		defer unsubscribe()
@@ -92,6 +94,20 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		})
 	})
 	return t, nil
+}
+
+// prepareSessions runs until ctx ends. A landing repeats what failed here, and reports the error.
+func (t *term) prepareSessions(ctx context.Context) {
+	submitted, unsubscribe := t.Store.Subscribe(store.SignalRehearsalWork)
+	defer unsubscribe()
+	_ = t.lander.Preconnect(ctx)
+	for clock.Sleep(ctx, minPreparationInterval) == nil {
+		select {
+		case <-ctx.Done():
+		case <-submitted:
+			_ = t.lander.PrepareForSubmission(ctx)
+		}
+	}
 }
 
 func (t *term) hasEnded() bool {

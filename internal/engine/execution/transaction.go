@@ -175,12 +175,6 @@ func (*Transaction) QueueTableLoading(batch *pgx.Batch, tableOIDs []uint32) {
 	}
 }
 
-// QueueWarmUp makes a new session compile and plan the functions that follow the steps.
-func (t *Transaction) QueueWarmUp(batch *pgx.Batch) {
-	t.queueCapture(batch)
-	t.queueAudit(batch)
-}
-
 // GetCaptureNumber returns the number of the last write that was sent.
 func (t *Transaction) GetCaptureNumber() int64 { return t.capture.lastNumber }
 

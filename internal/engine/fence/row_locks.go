@@ -215,9 +215,3 @@ func (g *Guard) insertHolderWait(batch *pgx.Batch, locks Locks) {
 		Arguments: []any{locks.Secret, formatRowGroups(lockOrder(0).groupLocks(busyRows)), holderWaitTimeout},
 	})
 }
-
-// QueueWarmUp makes a new session compile and plan the functions of a fence. It locks nothing.
-func (g *Guard) QueueWarmUp(batch *pgx.Batch, secret string) {
-	batch.Queue(`SELECT pgland.start_fence(0), pgland.finish_fence(0), pgland.lock_rows($1, pg_catalog.format(
-		'[{"table": %s, "columns": ["id"], "keys": [], "mode": "KEY SHARE"}]', 'pgland.proposals'::pg_catalog.regclass::pg_catalog.oid)::pg_catalog.jsonb, '0')`, secret)
-}

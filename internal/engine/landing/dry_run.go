@@ -36,7 +36,7 @@ func (a *attempt) warmUpAndTime(ctx context.Context) error {
 	_, closesGate := a.planLocks(nil, a.getStrategy() != model.StrategyDirect)
 	if !closesGate && !a.needsDryRun {
 		a.wasTimed = a.wasTimed || a.needsTiming()
-		return a.warmSession(ctx)
+		return a.session.warmUp(ctx)
 	}
 	if !a.needsTiming() {
 		return a.warmUp(ctx)
@@ -61,7 +61,7 @@ func (a *attempt) warmUp(ctx context.Context) error {
 	if a.session.GetConnection().PgConn().TxStatus() != 'I' {
 		return nil // Another transaction would change now().
 	}
-	err := a.warmSession(ctx)
+	err := a.session.warmUp(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,31 +97,6 @@ func (a *attempt) listDryRunParts() (parts []execution.Part) {
 		}
 	}
 	return parts
-}
-
-// warmSession makes a new session compile and plan the fence's own functions.
-func (a *attempt) warmSession(ctx context.Context) error {
-	if a.session.isWarm {
-		return nil
-	}
-	a.session.isWarm = true
-	a.result = &model.Result{}
-	defer func() { a.result = nil }()
-	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
-		a.guard.SetActivity("preparing a new session")
-		batch := &pgx.Batch{}
-		if err := a.guard.BeginLocking(ctx, batch, 0); err != nil {
-			return err
-		}
-		a.transaction.QueueWarmUp(batch)
-		a.guard.QueueWarmUp(batch, a.transaction.Secret)
-		batch.Queue(`SELECT pgland.insert_effects($1, '', '', '{}', '{}')`, a.transaction.Secret)
-		a.queueVerdictPreparation(batch)
-		if err := a.queueVerdict(batch, time.Now()); err != nil {
-			return err
-		}
-		return a.transaction.Send(ctx, batch)
-	})
 }
 
 // runDryRun runs parts with no fence, and rolls them back. It also finds the rows that

@@ -30,6 +30,8 @@ type Request struct {
 	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.
 	Evidence *rehearsal.Evidence
+	// IsSchemaUnchanged says that no DDL had affected the objects of Evidence just before the landing.
+	IsSchemaUnchanged bool
 	// ReportedStrategy is that of the newest rehearsal's report.
 	ReportedStrategy model.Strategy
 	// Shadow is nil unless shadow tables fit the proposal.
@@ -335,6 +337,10 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 // verifyEvidence plans again, without any rewrite, if the proposal's SQL no longer means
 // in session what it meant in the rehearsal.
 func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) error {
+	if l.expectsCurrentEvidence() {
+		l.request.IsSchemaUnchanged = false
+		return nil
+	}
 	isCurrent, err := session.Matches(ctx, l.request.Evidence.Dependencies)
 	if err != nil || isCurrent || l.keepsOrder {
 		return err
@@ -353,6 +359,13 @@ func (l *Landing) verifyEvidence(ctx context.Context, session *guardedSession) e
 	_, err = l.Prepare(ctx)
 	l.isPrepared = false
 	return err
+}
+
+// expectsCurrentEvidence reports whether the first attempt can leave the comparison to the setup of its
+// transaction, which repeats it. A difference then costs one attempt.
+func (l *Landing) expectsCurrentEvidence() bool {
+	return l.request.IsSchemaUnchanged && l.getStrategy() == model.StrategyDirect && l.preparationError == nil && l.request.VerifyDefinitions == nil &&
+		l.program.Catalog.SettingsDigest == l.request.Evidence.Dependencies.SettingsDigest
 }
 
 func (l *Landing) getStrategy() model.Strategy {

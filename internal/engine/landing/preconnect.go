@@ -22,18 +22,39 @@ func (l *Lander) Preconnect(ctx context.Context) error {
 		return err
 	}
 	var group errgroup.Group
-	group.Go(func() error { return l.preloadCatalog(ctx, roles[0]) })
+	group.Go(func() error { return l.preloadCatalog(ctx, roles[0], 0) })
 	for range preconnectedSessionCount {
 		group.Go(func() error { return l.Fences.AddWatchdog(ctx) })
-		group.Go(func() error { return l.sessions.addIdle(ctx, roles[0]) })
+		group.Go(func() error { return l.sessions.addSpare(ctx, roles[0]) })
 	}
 	return group.Wait()
 }
 
-func (l *Lander) preloadCatalog(ctx context.Context, role string) error {
+// PrepareForSubmission follows a submission. During the rehearsal of the newest proposal, it loads the
+// catalog and opens the session that the landing will need, if DDL or an earlier proposal has ended those.
+func (l *Lander) PrepareForSubmission(ctx context.Context) error {
+	var role *string
+	var schemaVersion int64
+	err := l.Pool.QueryRow(ctx, `
+		SELECT (SELECT CASE WHEN state IN ('queued', 'rehearsing') THEN role_name END FROM pgland.proposals ORDER BY sequence_number DESC LIMIT 1),
+		  pgland.count_schema_changes()`).Scan(&role, &schemaVersion)
+	if err != nil || role == nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return l.preloadCatalog(ctx, *role, schemaVersion) })
+	if !l.sessions.hasSession(*role) {
+		group.Go(func() error { return l.sessions.addSpare(ctx, *role) })
+	}
+	return group.Wait()
+}
+
+// preloadCatalog caches a catalog of role with at least schemaVersion. Landings can use the earlier one meanwhile.
+func (l *Lander) preloadCatalog(ctx context.Context, role string, schemaVersion int64) error {
 	l.catalogMutex.Lock()
-	defer l.catalogMutex.Unlock()
-	if l.catalogs[role] != nil {
+	earlier := l.catalogs[role]
+	l.catalogMutex.Unlock()
+	if earlier != nil && earlier.SchemaVersion >= schemaVersion {
 		return nil
 	}
 	session, err := l.sessions.connect(ctx, role)
@@ -42,19 +63,10 @@ func (l *Lander) preloadCatalog(ctx context.Context, role string) error {
 	}
 	defer session.Close()
 	loaded, err := catalog.Load(ctx, session.GetConnection())
-	if err == nil {
+	l.catalogMutex.Lock()
+	defer l.catalogMutex.Unlock()
+	if err == nil && l.catalogs[role] == earlier {
 		l.catalogs[role] = loaded
 	}
 	return err
-}
-
-func (p *sessionPool) addIdle(ctx context.Context, role string) error {
-	session, err := p.connect(ctx, role)
-	if err != nil {
-		return err
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.idle = append(p.idle, session)
-	return nil
 }

@@ -41,6 +41,15 @@ type guardedSession struct {
 	loadedTables map[uint32]bool
 }
 
+// warmUp does nothing in an open transaction, whose now() it would change.
+func (s *guardedSession) warmUp(ctx context.Context) error {
+	if s.isWarm || s.GetConnection().PgConn().TxStatus() != 'I' {
+		return nil
+	}
+	s.isWarm = true
+	return s.WarmUp(ctx)
+}
+
 // addLoadedTables returns those of tableOIDs that were not yet loaded.
 func (s *guardedSession) addLoadedTables(tableOIDs []uint32) (addedOIDs []uint32) {
 	for _, oid := range tableOIDs {
@@ -146,13 +155,49 @@ func (p *sessionPool) release(session *guardedSession) {
 			return
 		}
 		p.idle = append(p.idle, session)
-		evicted := slices.Clone(p.idle[:max(len(p.idle)-maxIdleSessions, 0)])
-		p.idle = p.idle[len(evicted):]
 		p.mutex.Unlock()
-		for _, oldest := range evicted {
-			oldest.Close()
-		}
+		p.evictSessions()
 	})
+}
+
+// addSpare opens a warm session of role. acquire prefers the sessions that have landed a proposal.
+func (p *sessionPool) addSpare(ctx context.Context, role string) error {
+	session, err := p.connect(ctx, role)
+	if err != nil {
+		return err
+	}
+	err = session.warmUp(ctx)
+	if err != nil {
+		session.Close()
+		return err
+	}
+	p.mutex.Lock()
+	index := slices.IndexFunc(p.idle, func(other *guardedSession) bool { return other.role == role })
+	if index < 0 {
+		index = len(p.idle)
+	}
+	p.idle = slices.Insert(p.idle, index, session)
+	p.mutex.Unlock()
+	p.evictSessions()
+	return nil
+}
+
+// hasSession reports whether a session of role is idle, or about to be.
+func (p *sessionPool) hasSession(role string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(slices.Concat(p.idle, p.resetting), func(session *guardedSession) bool { return session.role == role })
+}
+
+// evictSessions closes the least recently used sessions beyond maxIdleSessions.
+func (p *sessionPool) evictSessions() {
+	p.mutex.Lock()
+	evicted := slices.Clone(p.idle[:max(len(p.idle)-maxIdleSessions, 0)])
+	p.idle = p.idle[len(evicted):]
+	p.mutex.Unlock()
+	for _, oldest := range evicted {
+		oldest.Close()
+	}
 }
 
 // close closes the idle sessions. No session may be in use.

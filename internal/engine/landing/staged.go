@@ -60,7 +60,7 @@ func (a *attempt) runStaged(ctx context.Context) error {
 	a.program = staged.GetProgram()
 	// The pool does not expect the prepared statements that the session gets.
 	defer a.session.Close()
-	if err := a.warmSession(ctx); err != nil {
+	if err := a.session.warmUp(ctx); err != nil {
 		return err
 	}
 	var parts []execution.Part
