@@ -46,8 +46,8 @@ type Work struct {
 	Duration time.Duration
 }
 
-// FindObstacle returns why work must not start now, or "".
-func (h *History) FindObstacle(work Work, limits Limits) string {
+// FindWaitReason returns why work must not start now, or "".
+func (h *History) FindWaitReason(work Work, limits Limits) string {
 	if len(h.samples) == 0 {
 		return "checking the database nodes"
 	}
@@ -68,16 +68,18 @@ func (h *History) FindObstacle(work Work, limits Limits) string {
 		return fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s), and fences have no priority: %s",
 			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
 	case h.hasStalledCommits(limits):
-		return commitStallObstacle
+		return commitStallReason
+	case work.BlocksCustomers && h.hasBacklog():
+		return backlogReason
 	case work.Duration > maxRecoveryWork && h.recovery != nil:
-		return recoveryObstacle
+		return recoveryReason
 	}
 	return ""
 }
 
 const (
-	recoveryObstacle    = "customers have not regained their rate since the failover"
-	commitStallObstacle = "customers' commits wait for PostgreSQL's ProcArrayLock for more than max_scheduling_delay"
+	recoveryReason    = "customers have not regained their rate since the failover"
+	commitStallReason = "customers' commits wait for PostgreSQL's ProcArrayLock for more than max_scheduling_delay"
 )
 
 // hasStalledCommits reports whether a landing's commit or rollback is likely to stall with its locks

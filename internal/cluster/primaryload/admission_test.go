@@ -27,15 +27,15 @@ func (h *History) addSamples(sample Sample, rate float64, duration time.Duration
 
 func TestLandingsWaitOnlyAfterStatementsStayInAWrite(t *testing.T) {
 	var history History
-	findObstacle := func(duration time.Duration, statements ...string) string {
+	findWaitReason := func(duration time.Duration, statements ...string) string {
 		history.addSamples(Sample{WritingStatements: statements}, 0, duration)
-		return history.FindObstacle(Work{}, testLimits)
+		return history.FindWaitReason(Work{}, testLimits)
 	}
-	assert.Empty(t, findObstacle(SampleInterval, "load", "a", "b"))
-	assert.Empty(t, findObstacle(SampleInterval, "load", "c", "d"))
-	assert.Contains(t, findObstacle(SampleInterval, "c", "d"), "disk")
-	assert.Contains(t, findObstacle(diskRecoveryTime/2), "disk")
-	assert.Empty(t, findObstacle(diskRecoveryTime/2))
+	assert.Empty(t, findWaitReason(SampleInterval, "load", "a", "b"))
+	assert.Empty(t, findWaitReason(SampleInterval, "load", "c", "d"))
+	assert.Contains(t, findWaitReason(SampleInterval, "c", "d"), "disk")
+	assert.Contains(t, findWaitReason(diskRecoveryTime/2), "disk")
+	assert.Empty(t, findWaitReason(diskRecoveryTime/2))
 }
 
 func TestDeadlineShrinksWhileThePrimaryIsShortOfCPUTime(t *testing.T) {
@@ -53,12 +53,12 @@ func TestDeadlineShrinksWhileThePrimaryIsShortOfCPUTime(t *testing.T) {
 	assert.EqualValues(t, 30, getTimeout(make([]int, delaySampleCount-1)...), "after the shortage")
 
 	getTimeout(60, 60)
-	assert.Contains(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits), "no node agent")
-	assert.Empty(t, history.FindObstacle(Work{}, testLimits))
+	assert.Contains(t, history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), "no node agent")
+	assert.Empty(t, history.FindWaitReason(Work{}, testLimits))
 	history.addSamples(Sample{Agent: &nodeagent.Report{Problem: "no privilege"}}, 0, SampleInterval)
-	assert.Contains(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits), "no privilege")
+	assert.Contains(t, history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), "no privilege")
 	history.addSamples(Sample{Agent: &nodeagent.Report{}}, 0, SampleInterval)
-	assert.Empty(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits))
+	assert.Empty(t, history.FindWaitReason(Work{BlocksCustomers: true}, testLimits))
 	assert.EqualValues(t, 36, getTimeout())
 	history.addSamples(Sample{Agent: &nodeagent.Report{CPUPressure: 90}}, 0, SampleInterval)
 	assert.EqualValues(t, 30, getTimeout())
@@ -80,10 +80,10 @@ func TestSlowWorkYieldsAfterAFailover(t *testing.T) {
 	} {
 		var history History
 		history.addSamples(Sample{Timeline: "1", ActiveSessionCount: 10}, 10_000, 10*time.Second)
-		assert.Empty(t, history.FindObstacle(Work{Duration: time.Second}, testLimits), name)
+		assert.Empty(t, history.FindWaitReason(Work{Duration: time.Second}, testLimits), name)
 		history.addSamples(Sample{Timeline: "2", ActiveSessionCount: test.activeCount}, test.rate, test.duration)
-		assert.Equal(t, test.expectsToYield, history.FindObstacle(Work{Duration: time.Second}, testLimits) != "", name)
-		assert.Empty(t, history.FindObstacle(Work{BlocksCustomers: true}, testLimits), name)
+		assert.Equal(t, test.expectsToYield, history.FindWaitReason(Work{Duration: time.Second}, testLimits) != "", name)
+		assert.Empty(t, history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), name)
 	}
 }
 
@@ -112,15 +112,15 @@ func TestIdlePeriodIsNotTheUsualStateOfAHigherDemand(t *testing.T) {
 
 func TestLandingsWaitAfterAStallOfCommits(t *testing.T) {
 	var history History
-	findObstacle := func(duration time.Duration, statements ...string) string {
+	findWaitReason := func(duration time.Duration, statements ...string) string {
 		history.addSamples(Sample{CommittingStatements: statements}, 0, duration)
-		return history.FindObstacle(Work{}, testLimits)
+		return history.FindWaitReason(Work{}, testLimits)
 	}
-	assert.Empty(t, findObstacle(SampleInterval, "a", "b"))
-	assert.Empty(t, findObstacle(SampleInterval, "c", "d"))
-	assert.Contains(t, findObstacle(SampleInterval, "c", "d"), "ProcArrayLock")
-	assert.NotEmpty(t, findObstacle(commitRecoveryTime/2))
-	assert.Empty(t, findObstacle(commitRecoveryTime/2))
+	assert.Empty(t, findWaitReason(SampleInterval, "a", "b"))
+	assert.Empty(t, findWaitReason(SampleInterval, "c", "d"))
+	assert.Contains(t, findWaitReason(SampleInterval, "c", "d"), "ProcArrayLock")
+	assert.NotEmpty(t, findWaitReason(commitRecoveryTime/2))
+	assert.Empty(t, findWaitReason(commitRecoveryTime/2))
 }
 
 func TestOnlyRepeatedFailuresOnASaturatedPrimaryCauseAPause(t *testing.T) {
@@ -134,17 +134,17 @@ func TestOnlyRepeatedFailuresOnASaturatedPrimaryCauseAPause(t *testing.T) {
 
 func TestLandingsWaitWhileTheStandbysAreSilent(t *testing.T) {
 	var history History
-	findObstacle := func(duration time.Duration, standbyLSN primary.LSN) string {
+	findWaitReason := func(duration time.Duration, standbyLSN primary.LSN) string {
 		history.addSamples(Sample{Quorum: primary.Quorum{
 			ClusterSize: 3, SynchronousStandbyNames: "ANY 1 (node2, node3)", FlushLSN: 100,
 			Standbys: []primary.Standby{{Name: "node2", FlushLSN: standbyLSN}, {Name: "node3", FlushLSN: 50}},
 		}}, 0, duration)
-		return history.FindObstacle(Work{}, testLimits)
+		return history.FindWaitReason(Work{}, testLimits)
 	}
-	assert.Empty(t, findObstacle(primary.SilenceTimeout/2, 60))
-	assert.Contains(t, findObstacle(primary.SilenceTimeout, 60), "no majority")
-	assert.Empty(t, findObstacle(SampleInterval, 70))
-	assert.Empty(t, findObstacle(2*primary.SilenceTimeout, 100))
+	assert.Empty(t, findWaitReason(primary.SilenceTimeout/2, 60))
+	assert.Contains(t, findWaitReason(primary.SilenceTimeout, 60), "no majority")
+	assert.Empty(t, findWaitReason(SampleInterval, 70))
+	assert.Empty(t, findWaitReason(2*primary.SilenceTimeout, 100))
 }
 
 func TestEvidenceOfAMajorityExpires(t *testing.T) {
@@ -159,4 +159,42 @@ func TestEvidenceOfAMajorityExpires(t *testing.T) {
 	assert.ErrorIs(t, addSamples(SampleInterval, 300, 150), ErrReplicationLag, "standbys that advance, but lag")
 	assert.NoError(t, addSamples(SampleInterval, 400, 200))
 	assert.ErrorIs(t, addSamples(time.Second, 400, 0), ErrReplicationLag, "disconnected standbys")
+}
+
+func TestBlockingLandingsWaitForALastingBacklog(t *testing.T) {
+	var history History
+	findWaitReason := func(queueLength int, duration time.Duration) string {
+		history.addSamples(Sample{QueueLength: queueLength}, 10_000, duration)
+		assert.Empty(t, history.FindWaitReason(Work{}, testLimits))
+		return history.FindWaitReason(Work{BlocksCustomers: true}, testLimits)
+	}
+	assert.Empty(t, findWaitReason(10, historyWindow), "the usual queue")
+	assert.Empty(t, findWaitReason(50, 2*SampleInterval), "the queue of one fence")
+	assert.Equal(t, backlogReason, findWaitReason(50, time.Second))
+	assert.Empty(t, findWaitReason(10, SampleInterval))
+	assert.Equal(t, backlogReason, findWaitReason(50, maxBacklogWait/2))
+	assert.Empty(t, findWaitReason(50, maxBacklogWait/2), "a backlog that waiting does not end")
+	assert.Empty(t, findWaitReason(10, 2*backlogGap))
+	assert.Equal(t, backlogReason, findWaitReason(50, time.Second))
+}
+
+func TestOnlyFrequentAndSlowPageReadsNeedADryRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		accessesPerSample, readsPerSample int64
+		waiterCount                       int
+		expected                          bool
+	}{
+		"idle":                   {0, 0, 0, false},
+		"rare reads":             {100_000, 50, 1, false},
+		"reads from the kernel":  {100_000, 2000, 0, false},
+		"reads from a disk":      {100_000, 2000, 4, true},
+		"too few reads to judge": {1000, 10, 0, true},
+	} {
+		var history History
+		for index := range int64(pageReadWindow / SampleInterval) {
+			sample := Sample{PageAccessCount: index * test.accessesPerSample, PageReadCount: index * test.readsPerSample, PageWaiterCount: test.waiterCount}
+			history.addSamples(sample, 0, SampleInterval)
+		}
+		assert.Equal(t, test.expected, history.hasSlowPageReads(), name)
+	}
 }

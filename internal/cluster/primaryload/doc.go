@@ -3,9 +3,10 @@
 // A [Monitor] reads a [Sample] of the primary's state at a fixed interval, and adds it
 // to a [History]. Every decision is a pure function of samples:
 //
-//	History.FindObstacle     whether a landing attempt may start
+//	History.FindWaitReason   whether a landing attempt may start
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
+//	History.hasSlowPageReads whether a dry run must precede a fence
 //	paceControl.addProbe     how many sessions may do bulk work, for a [Pacer]
 //	OverloadDetector        whether a landing must remove its triggers
 package primaryload

@@ -50,6 +50,7 @@ type History struct {
 	commitStall      time.Duration
 	// recovery is nil unless customers are recovering from a failover.
 	recovery *recovery
+	backlog  backlog
 }
 
 // baseline is customers' usual state.
@@ -95,6 +96,7 @@ func (h *History) AddSample(sample Sample) {
 	h.samples = append(h.samples, sample)
 	h.samples = h.listRecentSamples(historyWindow)
 	h.recordReplication()
+	h.recordBacklog()
 	if h.recovery != nil && h.hasRecovered() {
 		h.recovery = nil
 	}

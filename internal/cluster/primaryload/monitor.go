@@ -12,9 +12,9 @@ import (
 const (
 	// SampleInterval is the time between the leader's calls of [Monitor.Observe].
 	SampleInterval = 100 * time.Millisecond
-	// followerInterval gives a server that becomes the leader at a failover the earlier rate.
-	followerInterval = time.Second
-	delayInterval    = 250 * time.Millisecond
+	// nonLeaderInterval gives a server that becomes the leader at a failover the earlier rate.
+	nonLeaderInterval = time.Second
+	delayInterval     = 250 * time.Millisecond
 
 	drainPollInterval = 10 * time.Millisecond
 	// firstDrainPollInterval is shorter than most idle periods of a hot row.
@@ -47,7 +47,7 @@ func (m *Monitor) Observe(ctx context.Context, isLeader bool) error {
 	m.observation.Lock()
 	defer m.observation.Unlock()
 	last := m.getHistory().getLastSample()
-	if !isLeader && time.Since(last.TakenAt) < followerInterval {
+	if !isLeader && time.Since(last.TakenAt) < nonLeaderInterval {
 		return nil
 	}
 	measuresDelay := isLeader && !last.hasPriority() && time.Since(m.delayMeasuredAt) >= delayInterval
@@ -86,24 +86,24 @@ func (m *Monitor) getHistory() *History {
 	return new(m.history)
 }
 
-// FindObstacle returns why work must not start now, or "".
-func (m *Monitor) FindObstacle(work Work) string {
+// FindWaitReason returns why work must not start now, or "".
+func (m *Monitor) FindWaitReason(work Work) string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.lastError != nil {
 		return m.lastError.Error()
 	}
-	obstacle := m.history.FindObstacle(work, m.limits)
-	if err := m.history.checkReplication(time.Now(), m.limits); obstacle == "" && err != nil {
+	reason := m.history.FindWaitReason(work, m.limits)
+	if err := m.history.checkReplication(time.Now(), m.limits); reason == "" && err != nil {
 		return err.Error()
 	}
-	return obstacle
+	return reason
 }
 
-// FindLockingObstacle returns why an attempt that has started must not begin to lock now, or "".
-func (m *Monitor) FindLockingObstacle() string {
+// FindDeferralReason returns why an attempt that has started must not begin to lock now, or "".
+func (m *Monitor) FindDeferralReason() string {
 	if m.getHistory().hasStalledCommits(m.limits) {
-		return commitStallObstacle
+		return commitStallReason
 	}
 	return ""
 }
@@ -120,7 +120,7 @@ func (m *Monitor) HasHotRow() bool { return m.getHistory().hasHotRow() }
 // passes the cause of a wait to report.
 func (m *Monitor) WaitForRecovery(ctx context.Context, report func(string)) (err error) {
 	if m.getHistory().recovery != nil {
-		report("waiting: " + recoveryObstacle)
+		report("waiting: " + recoveryReason)
 	}
 	for err == nil && m.getHistory().recovery != nil {
 		err = clock.Sleep(ctx, SampleInterval)

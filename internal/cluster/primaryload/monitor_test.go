@@ -27,7 +27,7 @@ func TestFenceWaitsForAnUnusualQueueButNotForever(t *testing.T) {
 	defer pool.Close()
 	monitor := NewMonitor(pool, testLimits)
 	require.NoError(t, monitor.Observe(t.Context(), true))
-	assert.Empty(t, monitor.FindObstacle(Work{}))
+	assert.Empty(t, monitor.FindWaitReason(Work{}))
 
 	const waiterCount = 10
 	var customers sync.WaitGroup

@@ -103,7 +103,7 @@ func (c *paceControl) addProbe(current probe) Pace {
 	pace := Pace{SlowCause: c.findSlowCause(current)}
 	switch {
 	case current.isRecovering:
-		pace.StopCause = "waiting: " + recoveryObstacle
+		pace.StopCause = "waiting: " + recoveryReason
 	case current.Quorum.LagBytes > maxFlushLagBytes:
 		pace.StopCause = "waiting for the standbys"
 	}

@@ -17,7 +17,10 @@ const sampleQuery = `
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('DataFileWrite', 'DataFileExtend')),
 	  array_agg(concat(pid, ' ', query_start)) FILTER (WHERE wait_event IN ('ProcArray', 'ProcarrayGroupUpdate')),
 	  pgland.get_agent_report(),
-	  count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple') AND query_start > now() - interval '100ms')
+	  count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple') AND query_start > now() - interval '100ms'),
+	  count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'DataFileWrite', 'AioIoCompletion')),
+	  (SELECT pg_stat_get_db_blocks_fetched(oid) FROM pg_database WHERE datname = current_database()),
+	  (SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database())
 	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
 // Sample is the state of the primary at one time.
@@ -34,6 +37,11 @@ type Sample struct {
 	RowWaiterCount int
 	// QueueLength omits from those the waits for a long transaction.
 	QueueLength int
+	// PageWaiterCount counts the running statements that wait for a page to be read or evicted.
+	PageWaiterCount int
+	// PageAccessCount grows with each access of the database's pages, and PageReadCount with each that misses shared_buffers.
+	PageAccessCount int64
+	PageReadCount   int64
 	// WritingStatements identifies the running statements that are writing a page.
 	WritingStatements []string
 	// CommittingStatements identifies those that wait for ProcArrayLock.
@@ -53,7 +61,7 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 	batch := &pgx.Batch{}
 	batch.Queue(sampleQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
-			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength)
+			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength, &sample.PageWaiterCount, &sample.PageAccessCount, &sample.PageReadCount)
 	})
 	primary.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {

@@ -76,7 +76,6 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		defer unsubscribe()
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
-	t.tasks.Go(func() { s.repeat(ctx, "observe the primary's cache", maintenanceInterval, nil, t.lander.ObserveCache) })
 	t.tasks.Go(func() { s.repeat(ctx, "observe the gate's holders", pollInterval, nil, t.lander.ObserveGate) })
 	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshFollowers) })
 	t.tasks.Go(func() { s.repeat(ctx, "summarize finished proposals", time.Minute, nil, t.Store.SummarizeSearchBlocks) })
@@ -84,7 +83,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
-		_ = s.load.Observe(ctx, true) // An error becomes the obstacle of every landing.
+		_ = s.load.Observe(ctx, true) // After an error, every landing waits.
 		s.runQueue(ctx, jobQueue{
 			name: "landing", signal: store.SignalLandingWork, workers: &s.landings, maxWorkers: maxLandingJobs,
 			claim: func(ctx context.Context, activeIDs []string, limit int) ([]store.Job, error) {
@@ -140,7 +139,7 @@ func (t *term) stop() {
 func (j *landingJob) waitForDatabase(ctx context.Context, lease store.Lease, class attemptClass) error {
 	work := primaryload.Work{BlocksCustomers: class != attemptUncontended, Duration: execution.SumDurations(j.newest.evidence.Durations)}
 	for reported := ""; ; {
-		problem := j.load.FindObstacle(work)
+		problem := j.load.FindWaitReason(work)
 		if problem == "" {
 			return nil
 		}

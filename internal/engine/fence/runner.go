@@ -44,8 +44,8 @@ type Database interface {
 type Load interface {
 	// ShortenTimeout returns timeout less the time that a backend may wait for a CPU.
 	ShortenTimeout(timeout time.Duration) time.Duration
-	// FindLockingObstacle returns why locks could not be released in time now, or "".
-	FindLockingObstacle() string
+	// FindDeferralReason returns why locks could not be released in time now, or "".
+	FindDeferralReason() string
 	// WaitForDrain returns when customers have processed their backlog, or at deadline.
 	// failureCount is the number of recent transactions that were ended to protect customers.
 	WaitForDrain(ctx context.Context, failureCount int, deadline time.Time) (isDrained bool, err error)
@@ -132,9 +132,9 @@ func (r *Runner) waitBeforeLocking(ctx context.Context) error {
 	if err != nil || r.Load == nil {
 		return err
 	}
-	obstacle := r.Load.FindLockingObstacle()
-	if obstacle != "" {
-		return &Error{Kind: KindDeferred, Detail: obstacle}
+	reason := r.Load.FindDeferralReason()
+	if reason != "" {
+		return &Error{Kind: KindDeferred, Detail: reason}
 	}
 	return nil
 }

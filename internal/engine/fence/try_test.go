@@ -130,7 +130,7 @@ type drainCounter struct{ waitCount int }
 
 func (*drainCounter) ShortenTimeout(timeout time.Duration) time.Duration { return timeout }
 
-func (*drainCounter) FindLockingObstacle() string { return "" }
+func (*drainCounter) FindDeferralReason() string { return "" }
 
 func (*drainCounter) HasHotRow() bool { return false }
 
@@ -160,7 +160,7 @@ func TestTryAfterAnInterruptWaitsForTheBacklog(t *testing.T) {
 
 type stalledLoad struct{ drainCounter }
 
-func (*stalledLoad) FindLockingObstacle() string { return "commits stall" }
+func (*stalledLoad) FindDeferralReason() string { return "commits stall" }
 
 func TestNoLockIsTakenWhileCommitsStall(t *testing.T) {
 	f := newFixture(t)

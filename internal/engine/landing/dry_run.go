@@ -15,6 +15,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+// minPageLifetime is how long the pages that a dry run has loaded are expected to stay.
+const minPageLifetime = 3 * time.Second
+
 // IsUncontended reports whether the next attempt will be fast, and lock only rows
 // that customers rarely write. It then needs none of the fences' budget.
 func (l *Landing) IsUncontended() bool {
@@ -65,7 +68,7 @@ func (a *attempt) warmUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hasColdPages := a.lander.cache.isCold.Load() && time.Since(a.dryRunAt) > minPageLifetime
+	hasColdPages := a.lander.Load != nil && a.lander.Load.HasSlowPageReads() && time.Since(a.dryRunAt) > minPageLifetime
 	needsDryRun := a.needsDryRun || hasColdPages || !a.session.hasRunSteps
 	a.session.hasRunSteps = true
 	a.needsDryRun = false

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/primaryload"
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -213,9 +214,11 @@ func TestDryRunPrecedesTheFenceWhileTheCacheMisses(t *testing.T) {
 	}
 	countRuns()
 	assert.Equal(t, "1", countRuns())
+	f.lander.Load = primaryload.NewMonitor(f.lander.Pool, primaryload.Limits{})
+	require.NoError(t, f.lander.Load.Observe(t.Context(), true))
 	f.write(`SET temp_buffers = 100; CREATE TEMPORARY TABLE pages AS SELECT generate_series(1, 500000); SELECT count(*) FROM pages`)
 	f.write(`SELECT pg_stat_force_next_flush()`)
-	require.NoError(t, f.lander.ObserveCache(t.Context()))
+	require.NoError(t, f.lander.Load.Observe(t.Context(), true))
 	assert.Equal(t, "2", countRuns())
 }
 

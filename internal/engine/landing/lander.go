@@ -22,7 +22,7 @@ type Options struct {
 	Index          *seal.Index
 	Clock          *TransactionClock
 	ValidateEffect func(model.Effect) error
-	// Load bounds the replication lag at each commit. It may be nil.
+	// Load bounds the replication lag at each commit, and tells when pages need a dry run. It may be nil.
 	Load   *primaryload.Monitor
 	Arming ArmingPolicy
 }
@@ -32,7 +32,6 @@ type Options struct {
 type Lander struct {
 	Options
 	sessions             sessionPool
-	cache                cacheMonitor
 	gate                 gateMonitor
 	arming               gateArming
 	retryPeriod          time.Duration
