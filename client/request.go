@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -53,9 +52,10 @@ type attemptError struct {
 // call sends request to one server after another until one gives a final answer.
 func call[Response any](ctx context.Context, c *Client, request request) (*Response, error) {
 	startedAt := time.Now()
-	timeout, delay := c.config.ResponseTimeout, minRetryDelay
+	timeout := c.config.ResponseTimeout
+	backoff := clock.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}
 	outcomeUnknown := false
-	for {
+	for retryCount := 0; ; retryCount++ {
 		var failure *attemptError
 		hasTimedOut := false
 		firstIndex := int(c.preferredIndex.Load())
@@ -78,10 +78,9 @@ func call[Response any](ctx context.Context, c *Client, request request) (*Respo
 		if time.Since(startedAt) >= c.getRetryTimeout() {
 			return nil, &Error{Problem: failure.problem, OutcomeUnknown: outcomeUnknown, cause: failure.cause}
 		}
-		if clock.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
+		if clock.Sleep(ctx, backoff.GetDelay(retryCount)) != nil {
 			return nil, &Error{Problem: failure.problem, OutcomeUnknown: outcomeUnknown, cause: ctx.Err()}
 		}
-		delay = min(2*delay, maxRetryDelay)
 		if hasTimedOut {
 			timeout = min(2*timeout, maxTimeoutFactor*c.config.ResponseTimeout)
 		}

@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -155,13 +154,14 @@ func (f *Fleet) Open(ctx context.Context, request Request) (*Branch, error) {
 			}
 		}
 	}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := clock.Backoff{MinDelay: minRetryDelay, MaxDelay: maxRetryDelay}
+	for retryCount := 0; ; retryCount++ {
 		branch, err := f.tryHosts(ctx, request, reportWait)
 		if _, isPermanent := errors.AsType[*RequestError](err); err == nil || isPermanent {
 			return branch, err
 		}
 		reportWait("waiting for a branch host: " + err.Error())
-		if clock.Sleep(ctx, delay/2+rand.N(delay)) != nil {
+		if clock.Sleep(ctx, backoff.GetDelay(retryCount)) != nil {
 			return nil, fmt.Errorf("open a branch (%s): %w", cmp.Or(lastStatus, err.Error()), context.Cause(ctx))
 		}
 	}

@@ -156,7 +156,8 @@ func (r *Replica) Run(ctx context.Context) {
 	var syncer sync.WaitGroup
 	defer syncer.Wait()
 	syncer.Go(func() { r.syncSnapshots(ctx) })
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	backoff := clock.Backoff{MinDelay: minRestartDelay, MaxDelay: maxRestartDelay}
+	for retryCount := 0; ; retryCount++ {
 		startedAt := time.Now()
 		err := r.followPrimary(ctx)
 		if ctx.Err() != nil {
@@ -168,9 +169,9 @@ func (r *Replica) Run(ctx context.Context) {
 			r.discardCopy()
 		}
 		if time.Since(startedAt) > replayFailureTimeout || errors.Is(err, primary.ErrNoPrimary) || errors.Is(err, primary.ErrPrimaryLost) {
-			delay = minRestartDelay
+			retryCount = 0
 		}
-		if clock.Sleep(ctx, delay) != nil {
+		if clock.Sleep(ctx, backoff.GetDelay(retryCount)) != nil {
 			return
 		}
 	}

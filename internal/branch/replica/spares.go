@@ -44,22 +44,23 @@ type spare struct {
 func (f *follower) maintainSpare(ctx context.Context) {
 	var previous *spare
 	defer func() { f.dropSpare(previous) }()
-	for delay := minSpareFailureDelay; ctx.Err() == nil; {
+	backoff := clock.Backoff{MinDelay: minSpareFailureDelay, MaxDelay: maxSpareFailureDelay}
+	for retryCount := 0; ctx.Err() == nil; {
 		if f.isSnapshotSlow.Load() {
 			f.dropSpare(previous)
-			_ = clock.Sleep(ctx, delay)
-			delay = min(2*delay, maxSpareFailureDelay)
+			_ = clock.Sleep(ctx, backoff.GetDelay(retryCount))
+			retryCount++
 			continue
 		}
 		current, err := f.startSpare(ctx)
 		f.dropSpare(previous)
 		if previous = current; err == nil {
-			delay = minSpareFailureDelay
+			retryCount = 0
 			f.waitForSpareEnd(current)
 		} else if ctx.Err() == nil {
 			f.options.Logger.Warn("cannot start a spare", "error", err)
-			_ = clock.Sleep(ctx, delay)
-			delay = min(2*delay, maxSpareFailureDelay)
+			_ = clock.Sleep(ctx, backoff.GetDelay(retryCount))
+			retryCount++
 		}
 	}
 }

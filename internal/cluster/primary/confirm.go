@@ -26,6 +26,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
 )
 
@@ -84,9 +85,10 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	node, _ := p.GetNode()
 	mark := historyMark{timeline: node.Timeline}
 	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, &mark.number)
-	for interval := minFlushPollInterval; err == nil && !quorum.hasFlushed(markerLSN); interval = min(2*interval, maxFlushPollInterval) {
+	backoff := clock.Backoff{MinDelay: minFlushPollInterval, MaxDelay: maxFlushPollInterval}
+	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
 		if err = quorum.checkStandbys(); err == nil {
-			time.Sleep(interval)
+			time.Sleep(backoff.GetDelay(pollCount))
 			quorum, err = scanQuorum(conn.QueryRow(ctx, quorumQuery))
 		}
 	}

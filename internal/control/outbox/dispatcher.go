@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/model"
 )
@@ -171,7 +171,8 @@ func (d *dispatcher) attemptDelivery(ctx context.Context, claim *claim) result {
 	outcome := d.sender.sendEffect(ctx, claim.effect, func(ctx context.Context) error { return d.recordSubmission(ctx, claim) })
 	d.outbox.metrics.attemptDuration.WithLabelValues(d.name).Observe(time.Since(startedAt).Seconds())
 	failpoint.Inject("outbox_after_send")
-	retryDelay := max(computeRetryDelay(claim.attemptCount, d.outbox.maxRetryDelay), outcome.minRetryDelay)
+	backoff := clock.Backoff{MinDelay: minRetryDelay, MaxDelay: d.outbox.maxRetryDelay}
+	retryDelay := max(backoff.GetDelay(claim.attemptCount-1), outcome.minRetryDelay)
 	return result{claim: claim, outcome: outcome, retryDelay: retryDelay}
 }
 
@@ -199,11 +200,4 @@ func (d *dispatcher) recordSubmission(ctx context.Context, claim *claim) error {
 		return errClaimLost
 	}
 	return ctx.Err()
-}
-
-// computeRetryDelay returns an exponential backoff with up to 25% taken off at
-// random.
-func computeRetryDelay(attemptCount int, maxDelay time.Duration) time.Duration {
-	delay := min(minRetryDelay<<min(attemptCount-1, 24), maxDelay)
-	return delay - rand.N(delay/4+1)
 }

@@ -91,12 +91,3 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, model.DeliveryDelivered, delivery.State)
 }
-
-func TestComputeRetryDelay(t *testing.T) {
-	t.Parallel()
-	for attemptCount, expected := range map[int]time.Duration{1: 250 * time.Millisecond, 4: 2 * time.Second, 9: time.Minute, 1 << 30: time.Minute} {
-		delay := computeRetryDelay(attemptCount, time.Minute)
-		assert.LessOrEqual(t, delay, expected)
-		assert.GreaterOrEqual(t, delay, expected*3/4)
-	}
-}

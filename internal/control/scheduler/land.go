@@ -334,7 +334,7 @@ func (j *landingJob) waitBeforeRetry(ctx context.Context, outcome landing.Outcom
 		return
 	}
 	// A proposal that keeps failing leaves the fence budget to the others.
-	delay := getRetryDelay(attemptCount-1) * time.Duration(min(1+attemptCount/10, 4))
+	delay := retryBackoff.GetDelay(attemptCount-1) * time.Duration(min(1+attemptCount/10, 4))
 	if outcome.Strategy != model.StrategyDirect && attemptCount > 2 {
 		// Discarded work takes at most half of the time.
 		delay = max(delay, time.Duration(outcome.Attempt.DurationMilliseconds*float64(time.Millisecond)))

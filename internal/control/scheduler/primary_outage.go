@@ -23,7 +23,7 @@ func retryDuringOutage[T any](ctx context.Context, request func() (T, error)) (T
 	deadline := time.Now().Add(maxOutageDuration)
 	for failureCount := 0; ; failureCount++ {
 		result, err := request()
-		if err == nil || !isOutage(err) || time.Now().After(deadline) || clock.Sleep(ctx, getRetryDelay(failureCount)) != nil {
+		if err == nil || !isOutage(err) || time.Now().After(deadline) || clock.Sleep(ctx, retryBackoff.GetDelay(failureCount)) != nil {
 			return result, err
 		}
 	}

@@ -62,7 +62,7 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 					return err
 				}
 				s.Logger.Warn("a rehearsal failed and will be repeated", "proposal", job.ProposalID, "error", err)
-				if err := clock.Sleep(ctx, getRetryDelay(failureCount+3)); err != nil {
+				if err := clock.Sleep(ctx, retryBackoff.GetDelay(failureCount+3)); err != nil {
 					return err
 				}
 				continue

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -16,10 +15,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const (
-	minRetryDelay = 4 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
-)
+var retryBackoff = clock.Backoff{MinDelay: 4 * time.Millisecond, MaxDelay: 500 * time.Millisecond}
 
 // workerSet tracks the goroutines that work on leased proposals.
 type workerSet struct {
@@ -156,7 +152,7 @@ func (s *rehearser) saveUpdate(ctx context.Context, lease store.Lease, update st
 		if errors.Is(err, store.ErrLeaseLost) || failureCount >= maxSaveFailures && (!isOutage(err) || time.Now().After(deadline)) {
 			return err
 		}
-		if err := clock.Sleep(ctx, getRetryDelay(failureCount)); err != nil {
+		if err := clock.Sleep(ctx, retryBackoff.GetDelay(failureCount)); err != nil {
 			return err
 		}
 	}
@@ -168,9 +164,3 @@ func (s *rehearser) saveUpdate(ctx context.Context, lease store.Lease, update st
 
 // maxSaveFailures covers a failover of about a minute.
 const maxSaveFailures = 150
-
-// getRetryDelay returns an exponential delay with jitter.
-func getRetryDelay(failureCount int) time.Duration {
-	delay := min(minRetryDelay<<min(failureCount, 20), maxRetryDelay)
-	return delay/2 + rand.N(delay/2)
-}
