@@ -68,7 +68,7 @@ func (j *landingJob) run(ctx context.Context) error {
 		AuthorResult: j.first.report.Result, AuthorEvidence: &j.first.evidence, Evidence: &j.newest.evidence,
 		OldestRunningXID: j.OldestRunningXID,
 		Shadow:           j.describeShadow(&j.newest.evidence), OpenBranch: j.newBranchOpener(principal, j.Role),
-		Follower: j.followers.findFollower(j.newest.evidence.RunID),
+		ViewMaintainer: j.viewMaintainers.findViewMaintainer(j.newest.evidence.RunID),
 	}
 	if dependencies := j.newest.evidence.Dependencies; dependencies != nil && dependencies.UsesLoginTable {
 		request.OpenBranch = nil

@@ -29,13 +29,13 @@ const (
 // term is a period in which this server is the leader on one primary.
 type term struct {
 	*Scheduler
-	fences      *fence.Runner
-	lander      *landing.Lander
-	stager      *shadow.Stager
-	watches     *watchRegistry
-	followers   followerRegistry
-	connections connectionSlots
-	admission   *admissionQueue[*footprint.Footprint]
+	fences          *fence.Runner
+	lander          *landing.Lander
+	stager          *shadow.Stager
+	watches         *watchRegistry
+	viewMaintainers viewMaintainerRegistry
+	connections     connectionSlots
+	admission       *admissionQueue[*footprint.Footprint]
 
 	done   <-chan struct{}
 	cancel context.CancelFunc
@@ -55,7 +55,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		return nil, err
 	}
 	t := &term{
-		Scheduler: s, connections: connections, done: ctx.Done(), cancel: cancel, followers: followerRegistry{entries: map[string]*followerEntry{}},
+		Scheduler: s, connections: connections, done: ctx.Done(), cancel: cancel, viewMaintainers: viewMaintainerRegistry{entries: map[string]*viewMaintainerEntry{}},
 		watches: newWatchRegistry(s.Store, s.index), admission: &admissionQueue[*footprint.Footprint]{capacity: s.Config.MaxLandings},
 	}
 	t.fences = fence.NewRunner(fence.Options{Limits: s.Config.getLandingLimits(), Database: s.Pool, Load: t.load, ObserveFence: s.metrics.startFenceTimer})
@@ -77,7 +77,7 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		s.repeat(ctx, "watch open rehearsals", pollInterval, rehearsed, t.watches.refresh)
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "observe the gate's holders", pollInterval, nil, t.lander.ObserveGate) })
-	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshFollowers) })
+	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshViewMaintainers) })
 	t.tasks.Go(func() { s.repeat(ctx, "summarize finished proposals", time.Minute, nil, t.Store.SummarizeSearchBlocks) })
 	t.tasks.Go(func() { s.repeat(ctx, "forget finished erasures", maintenanceInterval, nil, t.Store.ForgetErasures) })
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })

@@ -72,13 +72,13 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 		}
 		return w.prepare(ctx)
 	}
-	obstacle := w.ruleOutShadow(ctx, err)
-	if obstacle == nil {
+	restriction := w.ruleOutShadow(ctx, err)
+	if restriction == nil {
 		return result, err
 	}
 	err = w.job.saveProgress(ctx, store.Update{Strategy: model.StrategyOptimistic, Attempts: []model.Attempt{{
 		Stage: model.StageLanding, StartedAt: startedAt, DurationMilliseconds: model.ToMilliseconds(time.Since(startedAt)),
-		Outcome: string(obstacle.Reason), Detail: "strategy shadow: " + obstacle.Message,
+		Outcome: string(restriction.Reason), Detail: "strategy shadow: " + restriction.Message,
 	}}})
 	if err == nil {
 		err = w.choosePlan(ctx)
@@ -119,11 +119,11 @@ func (w *workspaces) attempt(ctx context.Context) (landing.Outcome, error) {
 	if isContention && w.staged != nil {
 		w.inPlace.RecordShadowFailure()
 	}
-	obstacle := w.ruleOutShadow(ctx, err)
-	if obstacle != nil {
-		outcome.Attempt.Detail += ": " + obstacle.Message
+	restriction := w.ruleOutShadow(ctx, err)
+	if restriction != nil {
+		outcome.Attempt.Detail += ": " + restriction.Message
 		outcome.Strategy = model.StrategyOptimistic
-		err = &landing.ContentionError{Kind: landing.ContentionPlan, Detail: obstacle.Message}
+		err = &landing.ContentionError{Kind: landing.ContentionPlan, Detail: restriction.Message}
 	}
 	return outcome, err
 }

@@ -89,7 +89,7 @@ func (a *attempt) run(ctx context.Context) error {
 		return errors.New("the plan was not verified before its attempt")
 	}
 	a.executor = &executor{
-		steps: a.steps, schedule: &a.plan, heat: a.heat, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
+		steps: a.steps, schedule: &a.plan, ages: a.ages, program: a.program, connection: a.session.GetConnection(), tracker: a.getTracker(), progress: newProgress(),
 	}
 	a.session.hasRunSteps = true
 	choosesBarrier := a.choosesBarrier()

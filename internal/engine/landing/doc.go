@@ -4,7 +4,7 @@
 // [Forecast.Assess] runs in the rehearsal, and verifies the likely schedules.
 // [Landing.ChoosePlan] gives package plan its inputs. A landing then runs:
 //
-//	take the slow views that the rehearsal scanned          (follower.go)
+//	take the slow views that the rehearsal scanned          (view_maintainer.go)
 //	scan the others, on a branch or in a short snapshot     (scan.go)
 //	keep them current in two other sessions                 (observer.go)
 //	BEGIN, and start the watchdog

@@ -28,7 +28,7 @@ func (l *Landing) IsUncontended() bool {
 // times do not. They are often much faster on the primary than on a new branch.
 func (l *Landing) needsTiming() bool {
 	limits := l.lander.Fences.Limits
-	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsHeat(l.getPlanEvidence(), l.load) &&
+	return !l.wasTimed && l.forcedPlan == nil && plan.NeedsRowAges(l.getPlanEvidence(), l.load) &&
 		execution.SumDurations(l.request.Evidence.Durations) <= 2*limits.FenceTimeout &&
 		time.Duration(len(l.rowLocks))*fence.RowLockDuration <= limits.GetStepBudget()/4
 }

@@ -40,11 +40,11 @@ func (a *attempt) addEarlyLocks(parts []execution.Part, phase plan.Phase) {
 // listEarlyLocks returns the rows that the statement at index is expected to update in phase. It omits
 // the tables that no foreign key references, because only KEY SHARE locks give an updated row a multixact.
 func (e *executor) listEarlyLocks(index int, phase plan.Phase) (locks []fence.RowLock) {
-	if index >= len(e.heat.stepRows) {
+	if index >= len(e.ages.stepRows) {
 		return nil
 	}
 	current := e.steps[index]
-	for table, rows := range e.heat.stepRows[index] {
+	for table, rows := range e.ages.stepRows[index] {
 		isOnlyDeleted := current.hasUse(table, footprint.UseDelete) && !current.hasUse(table, footprint.UseUpdate)
 		if isOnlyDeleted || !isReferenced(e.program.Catalog, table) {
 			continue

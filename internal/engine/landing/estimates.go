@@ -82,10 +82,10 @@ func (l *Landing) RecordShadowFailure() {
 	l.shadowFailedAt = time.Now()
 }
 
-// RuleOutShadow keeps later plans in place, because staging met obstacle.
-func (l *Landing) RuleOutShadow(obstacle *model.Refusal) {
+// RuleOutShadow keeps later plans in place, because staging met restriction.
+func (l *Landing) RuleOutShadow(restriction *model.Refusal) {
 	l.shadow = nil
-	l.shadowObstacle = obstacle
+	l.shadowRefusal = restriction
 }
 
 // recordFailedTry corrects the estimate that contention, the failure of a try, contradicts.
@@ -223,11 +223,11 @@ func listIndexes(count int) []int {
 	return indexes
 }
 
-func (l *Landing) buildHeatMap() *heatMap {
+func (l *Landing) buildRowAgeMap() *rowAgeMap {
 	views := l.getTracker()
 	views.mutex.Lock()
 	defer views.mutex.Unlock()
-	return newHeatMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
+	return newRowAgeMap(l.steps, l.program.Catalog, l.updatedKeys, views.views)
 }
 
 // measureLoad reads how recently customers wrote the rows that the steps need.
@@ -252,17 +252,17 @@ func (l *Landing) measureLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	heat := l.buildHeatMap()
+	ages := l.buildRowAgeMap()
 	startedAt := time.Now()
 	samples, err := l.lander.Clock.listSamples(ctx, l.lander.Pool)
 	if err == nil {
-		err = heat.measureLevels(ctx, session.GetConnection(), samples)
+		err = ages.measureLevels(ctx, session.GetConnection(), samples)
 	}
 	if err != nil {
 		return err
 	}
-	heat.boundLevels(l.lander.Index)
-	l.heat = heat
+	ages.boundLevels(l.lander.Index)
+	l.ages = ages
 	// Measuring takes at most a fifth of the time.
 	l.loadExpiresAt = time.Now().Add(max(4*time.Since(startedAt), ClockSampleInterval))
 	l.addInsertConflicts(&l.lander.Clock.tables)

@@ -24,7 +24,7 @@ const maxSmallPartKeys = 300
 type executor struct {
 	steps       []*step
 	schedule    *plan.Plan
-	heat        *heatMap
+	ages        *rowAgeMap
 	program     *execution.Program
 	connection  *pgx.Conn
 	transaction *execution.Transaction
@@ -153,7 +153,7 @@ func (e *executor) listDueKeys(index int, phase plan.Phase) []relational.Row {
 	view := e.tracker.views[index]
 	isAligned := slices.ContainsFunc(current.alignedSuccessors, func(later int) bool { return !e.steps[later].IsQuery })
 	return slices.DeleteFunc(view.ListKeys(), func(key relational.Row) bool {
-		level := e.heat.getLevel(current.anchor, key)
+		level := e.ages.getLevel(current.anchor, key)
 		if !isAligned {
 			level = min(level, getChangeLevel(view, key))
 		}
@@ -194,13 +194,13 @@ func (e *executor) hasRunKey(index int, table *catalog.Table, key relational.Row
 	case e.schedule.Steps[index].UsesView:
 		return e.issuedKeys[stepKey{index, key.Encode()}]
 	}
-	return e.getPhase(index, e.heat.getLevel(e.steps[index].anchor, key)) < phase
+	return e.getPhase(index, e.ages.getLevel(e.steps[index].anchor, key)) < phase
 }
 
 // listAnchorKeys returns the known keys of the anchor of the step at index that it runs
 // in the phases from first to last.
 func (e *executor) listAnchorKeys(index int, first, last plan.Phase) []relational.Row {
-	return e.heat.listKeys(e.steps[index].anchor, func(level plan.Level) bool {
+	return e.ages.listKeys(e.steps[index].anchor, func(level plan.Level) bool {
 		phase := e.getPhase(index, level)
 		return first <= phase && phase <= last
 	})
@@ -230,7 +230,7 @@ func (e *executor) listAnchorParts(index int, phase plan.Phase) []execution.Part
 }
 
 // sendParts adds parts to batch, and sends it. With isEndOfChange, the deferred triggers
-// follow the statements.
+// maintainViews the statements.
 func (e *executor) sendParts(ctx context.Context, batch *pgx.Batch, parts []execution.Part, phase plan.Phase, isEndOfChange bool) error {
 	afterNumber := e.transaction.GetCaptureNumber()
 	if len(parts) > 0 || isEndOfChange {

@@ -11,8 +11,8 @@ const maxForcedFailures = 8
 
 // useForcedLoad replaces measurements by a test's decisions.
 func (l *Landing) useForcedLoad() {
-	l.heat = l.buildHeatMap()
-	l.heat.assignLevels(func(key string) plan.Level {
+	l.ages = l.buildRowAgeMap()
+	l.ages.assignLevels(func(key string) plan.Level {
 		switch {
 		case l.forcedPlan.DrawBoolean("cold row", key):
 			return plan.LevelCold

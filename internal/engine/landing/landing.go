@@ -39,8 +39,8 @@ type Request struct {
 	// OpenBranch returns a current branch for a slow scan or a verification. If it is nil,
 	// all scans run on the primary, and only the rehearsal's schedules are used.
 	OpenBranch func(context.Context) (*ScanBranch, error)
-	// Follower, if set, has the views that the newest rehearsal scanned.
-	Follower *Follower
+	// ViewMaintainer, if set, has the views that the newest rehearsal scanned.
+	ViewMaintainer *ViewMaintainer
 	// VerifyDefinitions, if set, is called in each attempt's session after its catalog is bound. An error ends the attempt.
 	VerifyDefinitions func(context.Context, catalog.Querier) error
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
@@ -150,7 +150,7 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	program.AddsRowLocks = !evidence.Footprint.ReadsRowLocks()
 	program.SetQueue(evidence.Queue)
 	l.program = program
-	l.heat = &heatMap{}
+	l.ages = &rowAgeMap{}
 	l.loadExpiresAt = time.Time{}
 	if l.keepsOrder || evidence.Footprint.ReadsRowLocks() {
 		l.rowLocks = nil
@@ -180,9 +180,9 @@ func (l *Landing) ChoosePlan(ctx context.Context) (plan.Plan, error) {
 	case l.needsTiming():
 		l.plan = plan.Build(l.getPlanEvidence(), make([]plan.Choice, len(l.steps)))
 		return l.plan, nil
-	case plan.NeedsHeat(l.getPlanEvidence(), l.load) && time.Now().After(l.loadExpiresAt):
+	case plan.NeedsRowAges(l.getPlanEvidence(), l.load) && time.Now().After(l.loadExpiresAt):
 		err = l.measureLoad(ctx)
-		l.heat.fillLoads(l.steps, l.load.Steps)
+		l.ages.fillLoads(l.steps, l.load.Steps)
 	}
 	l.updatePlan()
 	return l.plan, err

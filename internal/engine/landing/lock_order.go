@@ -101,8 +101,8 @@ func (p *planner) reviewRangeConflict(err error) error {
 	return &ContentionError{Kind: ContentionLock, Detail: err.Error()}
 }
 
-// listLockOrderObstacles is listObstacles for the rules of this file.
-func (p *planner) listLockOrderObstacles(risk plan.Risk) []model.Refusal {
+// listLockOrderRestrictions is listRestrictions for the rules of this file.
+func (p *planner) listLockOrderRestrictions(risk plan.Risk) []model.Refusal {
 	current := p.steps[risk.StepIndex]
 	switch {
 	case risk.Kind == plan.RiskFence && current.NeedsFence:

@@ -19,8 +19,8 @@ const (
 	// maxSnapshotAge limits each query of an observer. An older snapshot keeps
 	// PostgreSQL from pruning frequently written rows.
 	maxSnapshotAge = time.Second
-	// followInterval is the time between the rounds of an observer that no try is using.
-	followInterval = 100 * time.Millisecond
+	// maintenanceRoundInterval is the time between the rounds of an observer that no try is using.
+	maintenanceRoundInterval = 100 * time.Millisecond
 	// feedTimeout limits an observer's wait for the change feed.
 	feedTimeout = 5 * time.Second
 )
@@ -45,14 +45,14 @@ var errObserverStopped = errors.New("the views of the landing were closed")
 // startObserver returns an observer with the views and the position that addViews gives it.
 // They stay current until the observer is stopped or ctx ends.
 func (l *Lander) startObserver(ctx context.Context, source ViewSource, addViews func(*observer) error) (*observer, error) {
-	followContext, stop := context.WithCancel(ctx)
-	o := &observer{tracker: newTracker(), lander: l, lifetime: followContext, stop: stop}
+	maintainerContext, stop := context.WithCancel(ctx)
+	o := &observer{tracker: newTracker(), lander: l, lifetime: maintainerContext, stop: stop}
 	if source.OpenBranch != nil {
 		o.queryTimeout = max(maxSnapshotAge, l.Fences.Limits.FenceTimeout)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	l.observers.Go(func() { o.follow(followContext) })
+	l.observers.Go(func() { o.maintainViews(maintainerContext) })
 	// The first call waits for the commits that precede the feed's coverage.
 	_, err := l.Index.GetPresent(ctx, l.Pool)
 	if err == nil {
@@ -166,9 +166,9 @@ func (o *observer) catchUp(ctx context.Context, inputs map[int]incremental.Chang
 	return o.runRound(ctx, inputs)
 }
 
-// follow runs rounds until ctx ends or one fails, and then releases everything.
-func (o *observer) follow(ctx context.Context) {
-	for clock.Sleep(ctx, followInterval) == nil {
+// maintainViews runs rounds until ctx ends or one fails, and then releases everything.
+func (o *observer) maintainViews(ctx context.Context) {
+	for clock.Sleep(ctx, maintenanceRoundInterval) == nil {
 		_ = o.catchUp(ctx, nil) // The error stays in o.err.
 	}
 	o.mutex.Lock()

@@ -26,11 +26,11 @@ type planner struct {
 	steps    []*step
 	// verified has the schedules of steps that gave the file's result on a branch.
 	verified []plan.Schedule
-	// shadow is nil unless shadow tables fit. shadowObstacle may say why they do not.
-	shadow         *plan.Shadow
-	shadowObstacle *model.Refusal
-	load           plan.Load
-	heat           *heatMap
+	// shadow is nil unless shadow tables fit. shadowRefusal may say why they do not.
+	shadow        *plan.Shadow
+	shadowRefusal *model.Refusal
+	load          plan.Load
+	ages          *rowAgeMap
 	// forcedPlan is nil except in tests.
 	forcedPlan *failpoint.ForcedPlan
 
@@ -38,13 +38,13 @@ type planner struct {
 }
 
 func newPlanner(file *proposal.File, evidence *rehearsal.Evidence, shadow *plan.Shadow, limits fence.Limits) *planner {
-	p := &planner{evidence: evidence, shadow: shadow, heat: &heatMap{}, forcedPlan: cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(file.Title))}
+	p := &planner{evidence: evidence, shadow: shadow, ages: &rowAgeMap{}, forcedPlan: cmp.Or(failpoint.GetForcedPlan(), failpoint.GetTitlePlan(file.Title))}
 	p.load = plan.Load{
 		Steps: make([]plan.StepLoad, len(evidence.Durations)), WaitLimit: limits.FenceTimeout * 5 / 6,
 		FenceTimeout: limits.FenceTimeout, TransactionTimeout: limits.TransactionTimeout, CanVerify: !evidence.HasFinalSchedules,
 	}
 	if evidence.Shadow != nil {
-		p.shadowObstacle = evidence.Shadow.Obstacle
+		p.shadowRefusal = evidence.Shadow.Obstacle
 	}
 	return p
 }

@@ -31,7 +31,7 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 		}
 	}
 	rootOIDs = slices.DeleteFunc(rootOIDs, func(oid uint32) bool {
-		liveKeys := a.heat.listKeys(a.program.Catalog.GetTable(oid), func(level plan.Level) bool { return level < plan.LevelCold })
+		liveKeys := a.ages.listKeys(a.program.Catalog.GetTable(oid), func(level plan.Level) bool { return level < plan.LevelCold })
 		return !a.evidence.Footprint.HasNestedUpdate(oid) || !isForced && (len(liveKeys) == 0 || isLikely)
 	})
 	if len(rootOIDs) == 0 || a.program.Queue != nil || rehearsed.Result.CountWrites() > maxDividedWrites {
@@ -41,8 +41,8 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 	if err != nil {
 		return err
 	}
-	queue, obstacle, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs, a.evidence.Footprint.RangedSequences)
-	a.evidence.QueueObstacle = obstacle
+	queue, restriction, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs, a.evidence.Footprint.RangedSequences)
+	a.evidence.QueueObstacle = restriction
 	if queue != nil && a.evidence.Footprint.CanObserveSavepoints() {
 		a.evidence.QueueObstacle = "its updates cannot be queued, because it reads xmin or xmax, or has code that cannot be analysed"
 		return err
@@ -169,7 +169,7 @@ func (l *Landing) newQueuedLanding() *Landing {
 	request.Evidence = request.Evidence.Queued
 	request.File = request.Evidence.Queue.ExtendFile(request.File)
 	request.Shadow = nil
-	request.Follower = nil // Its views have the indexes of the other file.
+	request.ViewMaintainer = nil // Its views have the indexes of the other file.
 	queued := l.lander.NewLanding(request)
 	queued.needsTrace = l.needsTrace
 	queued.otherForm = l

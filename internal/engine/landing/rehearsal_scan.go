@@ -128,7 +128,7 @@ func (a *assessor) analyzeStep(ctx context.Context, index int, current *step) (e
 	case err != nil:
 		return err
 	case !a.program.Catalog.HasStandardSettings:
-		*rewrite = rehearsal.Rewrite{Obstacle: settingsObstacle}
+		*rewrite = rehearsal.Rewrite{Obstacle: settingsRestriction}
 	case !current.IsQuery && !current.mayChangeMeaning && isInert(rewrite.Analysis):
 		rewrite.IsInert = true
 	default:
@@ -229,7 +229,7 @@ func (a *assessor) scanView(ctx context.Context, index int) error {
 	return err
 }
 
-// SelectKeptViews returns those of scanned, the views of the rehearsal with evidence, that a [Follower] should keep.
+// SelectKeptViews returns those of scanned, the views of the rehearsal with evidence, that a [ViewMaintainer] should keep.
 func SelectKeptViews(evidence *rehearsal.Evidence, scanned map[int]*incremental.View) map[int]*incremental.View {
 	forced := failpoint.GetForcedPlan()
 	isForced := forced != nil && forced.DrawBoolean("scan on branch") && forced.DrawBoolean("keep views")

@@ -52,20 +52,20 @@ func (f Forecast) PredictPlan(ctx context.Context, branch *pgx.Conn, rehearsed *
 
 // measureLoad gives p the traffic that the rows on branch show. It reads them once for each rehearsal.
 func (f Forecast) measureLoad(ctx context.Context, branch *pgx.Conn, p *planner, rehearsed *rehearsal.Rehearsal) error {
-	if !plan.NeedsHeat(p.getPlanEvidence(), p.load) {
+	if !plan.NeedsRowAges(p.getPlanEvidence(), p.load) {
 		return nil
 	}
-	heat, isMeasured := rehearsed.MeasuredHeat.(*heatMap)
+	ages, isMeasured := rehearsed.MeasuredRowAges.(*rowAgeMap)
 	if !isMeasured {
-		heat = newHeatMap(p.steps, p.program.Catalog, p.evidence.UpdatedKeys, nil)
+		ages = newRowAgeMap(p.steps, p.program.Catalog, p.evidence.UpdatedKeys, nil)
 	}
-	p.heat = heat
-	rehearsed.MeasuredHeat = heat
+	p.ages = ages
+	rehearsed.MeasuredRowAges = ages
 	samples, err := f.Clock.listSamples(ctx, f.Primary)
 	if err == nil && !isMeasured {
-		err = p.heat.measureLevels(ctx, branch, samples)
+		err = p.ages.measureLevels(ctx, branch, samples)
 	}
-	p.heat.fillLoads(p.steps, p.load.Steps)
+	p.ages.fillLoads(p.steps, p.load.Steps)
 	p.addInsertConflicts(&f.Clock.tables)
 	p.load.CommitRate = samples.getCommitRate()
 	p.load.IsUncontended = p.evidence.Footprint.IsKeyed &&
@@ -148,19 +148,19 @@ func (p *planner) DescribeRisk() *model.Refusal {
 			window, p.load.TransactionTimeout, description)
 		refusal.Hint = "Add an index for it, or split the change into several proposals."
 	}
-	p.explainObstacles(refusal, risk)
+	p.explainRestrictions(refusal, risk)
 	return refusal
 }
 
-// explainObstacles adds to refusal why no other plan avoids risk. The first obstacle completes the
+// explainRestrictions adds to refusal why no other plan avoids risk. The first restriction completes the
 // message's first line and gives the hint. Each other one is a further line.
-func (p *planner) explainObstacles(refusal *model.Refusal, risk plan.Risk) {
-	for index, obstacle := range p.listObstacles(risk) {
+func (p *planner) explainRestrictions(refusal *model.Refusal, risk plan.Risk) {
+	for index, restriction := range p.listRestrictions(risk) {
 		if index == 0 {
-			refusal.Message = obstacle.Message + ", so " + refusal.Message
-			refusal.Hint = cmp.Or(obstacle.Hint, refusal.Hint)
+			refusal.Message = restriction.Message + ", so " + refusal.Message
+			refusal.Hint = cmp.Or(restriction.Hint, refusal.Hint)
 		} else {
-			refusal.Message += strings.TrimSuffix("\nAlso, "+obstacle.Message+". "+obstacle.Hint, " ")
+			refusal.Message += strings.TrimSuffix("\nAlso, "+restriction.Message+". "+restriction.Hint, " ")
 		}
 	}
 }
@@ -169,8 +169,8 @@ func (p *planner) explainObstacles(refusal *model.Refusal, risk plan.Risk) {
 const plainStatementsHint = "Replace the loop, function or trigger by statements for all rows at once, such as " +
 	"WITH updated AS (UPDATE ... RETURNING ...) INSERT ... SELECT ... FROM updated."
 
-// listObstacles returns a Message and a Hint for each thing that rules out a plan without risk, the most specific first.
-func (p *planner) listObstacles(risk plan.Risk) (obstacles []model.Refusal) {
+// listRestrictions returns a Message and a Hint for each thing that rules out a plan without risk, the most specific first.
+func (p *planner) listRestrictions(risk plan.Risk) (restrictions []model.Refusal) {
 	current := p.steps[risk.StepIndex]
 	if !current.IsQuery {
 		index := risk.StepIndex
@@ -180,7 +180,7 @@ func (p *planner) listObstacles(risk plan.Risk) (obstacles []model.Refusal) {
 		statement := p.program.File.Statements[index]
 		suggestion := suggestUnbatchedStatement(statement.SQL)
 		if suggestion != "" {
-			obstacles = append(obstacles, model.Refusal{
+			restrictions = append(restrictions, model.Refusal{
 				Message: "all batches of a loop run in one transaction",
 				Hint:    fmt.Sprintf("Replace the DO block at line %d by this statement:\n%s", statement.Line, suggestion),
 			})
@@ -188,28 +188,28 @@ func (p *planner) listObstacles(risk plan.Risk) (obstacles []model.Refusal) {
 	}
 	if p.evidence.QueueObstacle != "" {
 		cause, hint, _ := strings.Cut(p.evidence.QueueObstacle, "\n")
-		obstacles = append(obstacles, model.Refusal{Message: cause, Hint: cmp.Or(hint, plainStatementsHint)})
+		restrictions = append(restrictions, model.Refusal{Message: cause, Hint: cmp.Or(hint, plainStatementsHint)})
 	} else if p.evidence.Queued != nil || p.evidence.Queue != nil {
-		obstacles = append(obstacles, model.Refusal{Message: "procedural code updates too many busy rows, or uses their changing values", Hint: plainStatementsHint})
+		restrictions = append(restrictions, model.Refusal{Message: "procedural code updates too many busy rows, or uses their changing values", Hint: plainStatementsHint})
 	}
-	obstacles = append(obstacles, p.listLockOrderObstacles(risk)...)
+	restrictions = append(restrictions, p.listLockOrderRestrictions(risk)...)
 	if current.rewrite.Obstacle != "" && !current.CanRepair {
-		obstacles = append(obstacles, model.Refusal{Message: "it cannot run key by key (" + current.rewrite.Obstacle + ")"})
+		restrictions = append(restrictions, model.Refusal{Message: "it cannot run key by key (" + current.rewrite.Obstacle + ")"})
 	}
-	if p.shadowObstacle != nil {
-		obstacles = append(obstacles, *p.shadowObstacle)
+	if p.shadowRefusal != nil {
+		restrictions = append(restrictions, *p.shadowRefusal)
 	}
-	// An obstacle without a remedy explains the least.
-	slices.SortStableFunc(obstacles, func(left, right model.Refusal) int { return min(len(right.Hint), 1) - min(len(left.Hint), 1) })
-	return obstacles
+	// A restriction without a remedy explains the least.
+	slices.SortStableFunc(restrictions, func(left, right model.Refusal) int { return min(len(right.Hint), 1) - min(len(left.Hint), 1) })
+	return restrictions
 }
 
 // findBusiestRows returns the table of the step's most recently written row, and its most
 // recently written keys if the role may read them.
 func (p *planner) findBusiestRows(stepIndex int) (tableName string, keys []string) {
 	leastLevel := plan.LevelCold + 1
-	for table, rows := range p.heat.stepRows[stepIndex] {
-		sorted := slices.SortedFunc(slices.Values(rows), func(left, right *rowHeat) int { return cmp.Compare(left.level, right.level) })
+	for table, rows := range p.ages.stepRows[stepIndex] {
+		sorted := slices.SortedFunc(slices.Values(rows), func(left, right *rowAge) int { return cmp.Compare(left.level, right.level) })
 		sorted = slices.Compact(sorted)
 		if sorted[0].level >= leastLevel {
 			continue

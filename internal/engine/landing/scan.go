@@ -78,41 +78,41 @@ func (l *Landing) scanViews(ctx context.Context, views *tracker, stepIndexes []i
 	return nil
 }
 
-// scanOnBranch gives o copies of the Follower's views. The originals stay on their branch,
-// so a failure of o costs no scan. A Follower that starts here lasts as long as ctx.
+// scanOnBranch gives o copies of the ViewMaintainer's views. The originals stay on their branch,
+// so a failure of o costs no scan. A ViewMaintainer that starts here lasts as long as ctx.
 func (l *Landing) scanOnBranch(ctx context.Context, o *observer, scan scanRequest) error {
 	if len(scan.branchIndexes) == 0 {
 		return nil
 	}
-	if l.request.Follower == nil || l.request.Follower.Err() != nil {
+	if l.request.ViewMaintainer == nil || l.request.ViewMaintainer.Err() != nil {
 		source := l.getViewSource()
 		start, err := source.openVerified(ctx, l.lander.Index)
 		if err != nil {
 			return err
 		}
-		l.request.Follower = l.lander.startFollower(ctx, source, start)
+		l.request.ViewMaintainer = l.lander.startViewMaintainer(ctx, source, start)
 	}
-	follower := l.request.Follower
+	viewMaintainer := l.request.ViewMaintainer
 	var scanError error
-	err := follower.run(ctx, func(ctx context.Context) error {
-		err := follower.setClock(ctx, scan.now)
+	err := viewMaintainer.run(ctx, func(ctx context.Context) error {
+		err := viewMaintainer.setClock(ctx, scan.now)
 		if err != nil {
 			return err
 		}
-		scanError = l.scanViews(ctx, follower.tracker, scan.branchIndexes, scan.now) // It leaves the other views usable.
-		return follower.catchUp(ctx, false)
+		scanError = l.scanViews(ctx, viewMaintainer.tracker, scan.branchIndexes, scan.now) // It leaves the other views usable.
+		return viewMaintainer.catchUp(ctx, false)
 	})
 	if err != nil || scanError != nil {
 		return cmp.Or(scanError, err)
 	}
-	return follower.copyViews(ctx, o, scan.branchIndexes)
+	return viewMaintainer.copyViews(ctx, o, scan.branchIndexes)
 }
 
 func (l *Landing) openViews(ctx context.Context) (err error) {
 	scan := scanRequest{stepIndexes: l.listViewIndexes(), now: time.Now()}
 	scan.branchIndexes = l.selectBranchViews(scan.stepIndexes)
 	if l.observer == nil {
-		l.observer = l.request.Follower.takeObserver()
+		l.observer = l.request.ViewMaintainer.takeObserver()
 	}
 	if l.observer != nil && l.observer.hasViews(scan.branchIndexes) {
 		scan.waiting = l.observer

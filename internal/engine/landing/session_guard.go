@@ -19,7 +19,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/relational"
 )
 
-const settingsObstacle = "it runs under a setting such as DateStyle, or a temporary table hides another table"
+const settingsRestriction = "it runs under a setting such as DateStyle, or a temporary table hides another table"
 
 var errSessionChanged = errors.New("the file changed a setting or the meaning of a name")
 
@@ -58,7 +58,7 @@ func (a *assessor) rejectChangedSessions(initial map[string]string) {
 		switch {
 		case rewrite.SessionState == nil:
 		case !maps.Equal(omitCarried(rewrite.SessionState), omitCarried(initial)):
-			a.evidence.Rewrites[index] = rehearsal.Rewrite{Obstacle: settingsObstacle}
+			a.evidence.Rewrites[index] = rehearsal.Rewrite{Obstacle: settingsRestriction}
 		case a.evidence.Footprint.DefinesSettings && !ignoresCustomSettings(rewrite.Analysis):
 			a.evidence.Rewrites[index].HasView = false
 			a.evidence.Rewrites[index].Obstacle = "it can read a custom setting that the file changes"

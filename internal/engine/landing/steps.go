@@ -304,17 +304,17 @@ func (s *step) isAlignedWith(earlier *step, dependency footprint.Dependency) boo
 }
 
 // rejectView keeps later plans from using the step's view. Its dependencies stay valid.
-func (s *step) rejectView(obstacle string) {
+func (s *step) rejectView(restriction string) {
 	s.CanRepair = false
 	s.CanRestrictEarly = false
 	s.rewrite.HasView = false
-	s.rewrite.Obstacle = obstacle
+	s.rewrite.Obstacle = restriction
 }
 
 // rejectParts keeps them from dividing it without a view.
-func (s *step) rejectParts(obstacle string) {
+func (s *step) rejectParts(restriction string) {
 	s.HasAnchor = false
 	s.CanDivide = s.CanDivide && !s.IsQuery
 	s.rewrite.HasParts = false
-	s.rewrite.Obstacle = obstacle
+	s.rewrite.Obstacle = restriction
 }

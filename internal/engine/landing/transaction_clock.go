@@ -13,7 +13,7 @@ import (
 const (
 	// ClockSampleInterval is the time between calls of [TransactionClock.Observe].
 	ClockSampleInterval = 500 * time.Millisecond
-	// clockSampleCount covers the ages of all levels of heat.
+	// clockSampleCount covers the ages of all values of plan.Level.
 	clockSampleCount = 600
 	// commitRateSampleCount is the number of samples over which the commit rate is measured.
 	commitRateSampleCount = 4

@@ -153,12 +153,12 @@ func (a *assessor) rejectSchedule(e *executor, difference string) {
 }
 
 // rejectForm rules out the form that the step at index has in the plan.
-func (a *assessor) rejectForm(index int, obstacle string) {
+func (a *assessor) rejectForm(index int, restriction string) {
 	switch placement := a.plan.Steps[index]; {
 	case placement.UsesView:
-		a.steps[index].rejectView(obstacle)
+		a.steps[index].rejectView(restriction)
 	case placement.IsDivided():
-		a.steps[index].rejectParts(obstacle)
+		a.steps[index].rejectParts(restriction)
 	default:
 		a.load.CanVerify = false
 	}
@@ -240,8 +240,8 @@ func (a *assessor) replayFromViews(ctx context.Context, e *executor) (*digest, e
 	for _, index := range e.listStepIndexes(usesView) {
 		e.tracker.views[index] = a.views[index].Clone()
 	}
-	e.heat = newHeatMap(a.steps, a.program.Catalog, a.evidence.UpdatedKeys, e.tracker.views)
-	e.heat.assignSampleLevels()
+	e.ages = newRowAgeMap(a.steps, a.program.Catalog, a.evidence.UpdatedKeys, e.tracker.views)
+	e.ages.assignSampleLevels()
 	return a.replay(ctx, e)
 }
 

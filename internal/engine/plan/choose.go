@@ -89,8 +89,8 @@ func (s *Shadow) IsCheaper(shadowDuration, transactionDuration time.Duration) bo
 	return transactionDuration >= s.MinDuration && shadowDuration < 2*(s.SetupDuration+transactionDuration-s.MinDuration)
 }
 
-// NeedsHeat is false if the plan is direct, whatever load.Steps has.
-func NeedsHeat(evidence Evidence, load Load) bool {
+// NeedsRowAges is false if the plan is direct, whatever load.Steps has.
+func NeedsRowAges(evidence Evidence, load Load) bool {
 	var total time.Duration
 	for _, step := range evidence.Steps {
 		total += step.Duration
@@ -105,7 +105,7 @@ func chooseSchedule(evidence *Evidence, load *Load) Plan {
 	s := newScheduler(evidence.Steps, load)
 	best := Plan{Schedule: newDirectSchedule(len(s.steps)), IsVerified: true, FenceLevel: -1, WarmLevel: -1}
 	leastCost := s.evaluateSchedule(&best)
-	if !NeedsHeat(*evidence, *load) {
+	if !NeedsRowAges(*evidence, *load) {
 		return best
 	}
 	// Customers would pay for every try of a fence that is far too long.

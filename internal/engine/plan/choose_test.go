@@ -76,7 +76,7 @@ func parseValue(text string, destination any) (err error) {
 	case *[]int:
 		first, err = strconv.Atoi(text)
 		*value = append(*value, first)
-	case *Heat:
+	case *AgeHistogram:
 		_, err = fmt.Sscanf(text, "%d:%d", &first, &second)
 		value.RowCounts[first] = second
 		if first < int(LevelCold) {
@@ -235,19 +235,19 @@ func TestOnlyAnEqualSequenceIsVerified(t *testing.T) {
 func TestAgesEstimateTheRateOfTheColderRows(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
-	var heat Heat
+	var ages AgeHistogram
 	var rates [LevelCold + 1]float64
 	for rank := 1; rank <= 50_000; rank++ {
 		rate := 200 / math.Pow(float64(rank), 1.05)
 		level := GetLevel(random.ExpFloat64() / rate)
-		heat.RowCounts[level]++
+		ages.RowCounts[level]++
 		rates[level] += rate
 	}
 	expected := 0.0
 	for level := LevelCold; level >= 4; level-- {
 		expected += rates[level]
 		if level < 12 {
-			assert.InEpsilon(t, expected, heat.getRateFrom(level), 0.3, "level %d", level)
+			assert.InEpsilon(t, expected, ages.getRateFrom(level), 0.3, "level %d", level)
 		}
 	}
 }

@@ -102,11 +102,11 @@ type Load struct {
 type StepLoad struct {
 	// Anchor has the keys for which the step has output, by the last write of the anchor's
 	// row or the last change in Changes.
-	Anchor Heat
+	Anchor AgeHistogram
 	// Changes has the keys of the step's view, by the last change of their values.
-	Changes Heat
+	Changes AgeHistogram
 	// Other has all other rows that the step locks.
-	Other Heat
+	Other AgeHistogram
 	// ConflictRate is the number of commits per second that change what the step reads
 	// as written. PartConflictRate omits the keys that run in the fence, and
 	// ViewConflictRate all that the step's view covers.

@@ -97,7 +97,7 @@ func (s *scheduler) markBusySteps(level Level) []bool {
 }
 
 func (s *scheduler) findWarmLevel() Level {
-	var total Heat
+	var total AgeHistogram
 	for index, step := range s.steps {
 		if !step.CanDivide {
 			continue

@@ -103,8 +103,8 @@ type Rehearsal struct {
 	Evidence   Evidence
 	// Queued is the rehearsal whose evidence is Evidence.Queued.
 	Queued *Rehearsal
-	// MeasuredHeat is nil until package landing stores the ages of the written rows in it.
-	MeasuredHeat any
+	// MeasuredRowAges is nil until package landing stores the ages of the written rows in it.
+	MeasuredRowAges any
 	// outcome has the written rows.
 	outcome execution.Outcome
 	// FailedCheck is the refusal for the first check that failed, or nil.

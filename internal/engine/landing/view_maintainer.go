@@ -21,11 +21,11 @@ const (
 	// Views are current enough for the primary if at most maxBacklogKeyCount keys have
 	// changed since their state.
 	maxBacklogKeyCount = 30_000
-	// backlogInterval is the time between a Follower's counts of the changed keys.
+	// backlogInterval is the time between a ViewMaintainer's counts of the changed keys.
 	backlogInterval = time.Second
-	// maxBranchAge bounds the old page versions that a Follower's branch keeps on its host.
+	// maxBranchAge bounds the old page versions that a ViewMaintainer's branch keeps on its host.
 	maxBranchAge = time.Minute
-	// A Follower waits for its next branch for between one and two times minSecondBranchTimeout.
+	// A ViewMaintainer waits for its next branch for between one and two times minSecondBranchTimeout.
 	minSecondBranchTimeout = 15 * time.Second
 	// maxUnproductiveRounds is the number of rounds in a row that may leave no fewer keys than they found.
 	maxUnproductiveRounds = 2
@@ -61,14 +61,14 @@ type ViewSource struct {
 	Dependencies *execution.Dependencies
 }
 
-// Follower keeps views within seconds of the present, without the primary. It holds the
+// ViewMaintainer keeps views within seconds of the present, without the primary. It holds the
 // branch of their state, which has the old version of each changed row, and moves them to
 // a newer branch whenever enough keys have changed. It is safe for concurrent use.
-type Follower struct {
+type ViewMaintainer struct {
 	*tracker
 	lander *Lander
 	source ViewSource
-	// lifetime ends with the error that made the Follower unusable.
+	// lifetime ends with the error that made the ViewMaintainer unusable.
 	lifetime  context.Context
 	end       context.CancelCauseFunc
 	byteCount atomic.Int64
@@ -84,101 +84,101 @@ type Follower struct {
 	clockRangeTime time.Time
 }
 
-// FollowViews takes over start and views, which were scanned on start and are by the index
+// MaintainViews takes over start and views, which were scanned on start and are by the index
 // of their step. It returns once they have left start and are current. They stay so until
-// ctx ends or the Follower is closed.
-func (l *Lander) FollowViews(ctx context.Context, source ViewSource, start *ScanBranch, views map[int]*incremental.View) (*Follower, error) {
-	f := l.startFollower(ctx, source, start)
-	err := f.run(ctx, func(ctx context.Context) error {
+// ctx ends or the ViewMaintainer is closed.
+func (l *Lander) MaintainViews(ctx context.Context, source ViewSource, start *ScanBranch, views map[int]*incremental.View) (*ViewMaintainer, error) {
+	m := l.startViewMaintainer(ctx, source, start)
+	err := m.run(ctx, func(ctx context.Context) error {
 		for stepIndex, view := range views {
-			f.addView(f.lander.Index, stepIndex, view)
+			m.addView(m.lander.Index, stepIndex, view)
 		}
-		return f.catchUp(ctx, true)
+		return m.catchUp(ctx, true)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	return m, nil
 }
 
-// startFollower returns a Follower without views at start.
-func (l *Lander) startFollower(ctx context.Context, source ViewSource, start *ScanBranch) *Follower {
-	f := &Follower{tracker: newTracker(), lander: l, source: source, branch: start, openedAt: time.Now()}
-	f.clockRangeTime = cmp.Or(start.Since.Time, f.openedAt)
-	f.position = start.getPosition()
-	f.lifetime, f.end = context.WithCancelCause(ctx)
-	l.observers.Go(f.follow)
-	return f
+// startViewMaintainer returns a ViewMaintainer without views at start.
+func (l *Lander) startViewMaintainer(ctx context.Context, source ViewSource, start *ScanBranch) *ViewMaintainer {
+	m := &ViewMaintainer{tracker: newTracker(), lander: l, source: source, branch: start, openedAt: time.Now()}
+	m.clockRangeTime = cmp.Or(start.Since.Time, m.openedAt)
+	m.position = start.getPosition()
+	m.lifetime, m.end = context.WithCancelCause(ctx)
+	l.observers.Go(m.runRounds)
+	return m
 }
 
 func (b *ScanBranch) getPosition() position { return position{b.Reader, b.Since} }
 
-// Err returns the reason for which f has lost its views, or nil.
-func (f *Follower) Err() error { return context.Cause(f.lifetime) }
+// Err returns the reason for which m has lost its views, or nil.
+func (m *ViewMaintainer) Err() error { return context.Cause(m.lifetime) }
 
 // Close discards the views and their branch.
-func (f *Follower) Close() { f.end(errObserverStopped) }
+func (m *ViewMaintainer) Close() { m.end(errObserverStopped) }
 
 // CountBytes estimates the memory of the views.
-func (f *Follower) CountBytes() int { return int(f.byteCount.Load()) }
+func (m *ViewMaintainer) CountBytes() int { return int(m.byteCount.Load()) }
 
-// run calls work with the mutex held. An error of work ends f.
-func (f *Follower) run(ctx context.Context, work func(context.Context) error) error {
+// run calls work with the mutex held. An error of work ends m.
+func (m *ViewMaintainer) run(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(f.lifetime, cancel)()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	err := f.Err()
+	defer context.AfterFunc(m.lifetime, cancel)()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := m.Err()
 	if err == nil {
 		err = panics.Call(func() error { return work(ctx) })
 	}
 	if err != nil {
-		f.end(err)
+		m.end(err)
 	}
 	return err
 }
 
-func (f *Follower) follow() {
-	for clock.Sleep(f.lifetime, backlogInterval) == nil {
-		_ = f.run(f.lifetime, f.maintainViews) // An error ends the lifetime.
+func (m *ViewMaintainer) runRounds() {
+	for clock.Sleep(m.lifetime, backlogInterval) == nil {
+		_ = m.run(m.lifetime, m.maintainViews) // An error ends the lifetime.
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.removeViews()
-	f.branch.Close()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeViews()
+	m.branch.Close()
 }
 
-func (f *Follower) maintainViews(ctx context.Context) error {
-	if time.Since(f.clockRangeTime) < relational.ClockRangeDuration/2 {
-		return f.followChanges(ctx)
+func (m *ViewMaintainer) maintainViews(ctx context.Context) error {
+	if time.Since(m.clockRangeTime) < relational.ClockRangeDuration/2 {
+		return m.applyChanges(ctx)
 	}
-	f.clockRangeTime = time.Now()
-	err := f.setClock(ctx, f.clockRangeTime)
-	for _, view := range f.views {
+	m.clockRangeTime = time.Now()
+	err := m.setClock(ctx, m.clockRangeTime)
+	for _, view := range m.views {
 		if err == nil {
-			err = view.RenewClockRanges(ctx, f.position.reader)
+			err = view.RenewClockRanges(ctx, m.position.reader)
 		}
 	}
 	return err
 }
 
-// followChanges moves the views less often while an observer has copies of them.
-func (f *Follower) followChanges(ctx context.Context) error {
-	isOld := time.Since(f.openedAt) > maxBranchAge
+// applyChanges moves the views less often while an observer has copies of them.
+func (m *ViewMaintainer) applyChanges(ctx context.Context) error {
+	isOld := time.Since(m.openedAt) > maxBranchAge
 	switch {
-	case f.lastObserver == nil || f.lastObserver.lifetime.Err() != nil:
-		return f.catchUp(ctx, isOld)
+	case m.lastObserver == nil || m.lastObserver.lifetime.Err() != nil:
+		return m.catchUp(ctx, isOld)
 	case isOld:
-		return f.moveToNewBranch(ctx)
+		return m.moveToNewBranch(ctx)
 	}
 	return nil
 }
 
 // setClock makes now the value of now() in all views.
-func (f *Follower) setClock(ctx context.Context, now time.Time) error {
-	for stepIndex, view := range f.views {
-		err := view.Advance(ctx, f.position.reader, f.position.reader, incremental.Changes{Now: now})
+func (m *ViewMaintainer) setClock(ctx context.Context, now time.Time) error {
+	for stepIndex, view := range m.views {
+		err := view.Advance(ctx, m.position.reader, m.position.reader, incremental.Changes{Now: now})
 		if err != nil {
 			return &viewError{stepIndex, err}
 		}
@@ -188,21 +188,21 @@ func (f *Follower) setClock(ctx context.Context, now time.Time) error {
 
 // catchUp moves the views to newer branches until they are current enough for the primary,
 // or come no closer. With mustMove it does so at least once.
-func (f *Follower) catchUp(ctx context.Context, mustMove bool) error {
-	keyCount, err := f.countChanges()
+func (m *ViewMaintainer) catchUp(ctx context.Context, mustMove bool) error {
+	keyCount, err := m.countChanges()
 	unproductiveCount := 0
 	for err == nil && (mustMove || keyCount > maxBacklogKeyCount) {
 		mustMove = false
 		previousCount := keyCount
-		err = f.moveToNewBranch(ctx)
+		err = m.moveToNewBranch(ctx)
 		if err != nil {
 			return err
 		}
-		keyCount, err = f.countChanges()
+		keyCount, err = m.countChanges()
 		switch {
 		case keyCount < previousCount*9/10:
 			unproductiveCount = 0
-		case time.Since(f.openedAt) < feedTimeout:
+		case time.Since(m.openedAt) < feedTimeout:
 			return err // The time to open a branch accounts for the remaining keys.
 		case unproductiveCount == maxUnproductiveRounds:
 			return errFallingBehind
@@ -214,32 +214,32 @@ func (f *Follower) catchUp(ctx context.Context, mustMove bool) error {
 }
 
 // moveToNewBranch is one round.
-func (f *Follower) moveToNewBranch(ctx context.Context) error {
-	// Followers that hold every allowed branch would wait for each other. The jitter lets one give up first.
+func (m *ViewMaintainer) moveToNewBranch(ctx context.Context) error {
+	// ViewMaintainers that hold every allowed branch would wait for each other. The jitter lets one give up first.
 	timeout := minSecondBranchTimeout + rand.N(minSecondBranchTimeout)
-	source := f.source
+	source := m.source
 	source.OpenBranch = func(ctx context.Context) (*ScanBranch, error) {
 		openContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		opened, err := f.source.OpenBranch(openContext)
+		opened, err := m.source.OpenBranch(openContext)
 		if err != nil && ctx.Err() == nil && openContext.Err() != nil {
 			return nil, fmt.Errorf("no second branch was available within %s: %w", timeout.Round(time.Second), err)
 		}
 		return opened, err
 	}
-	newer, err := source.openVerified(ctx, f.lander.Index)
+	newer, err := source.openVerified(ctx, m.lander.Index)
 	if err != nil {
 		return err
 	}
-	defer f.branch.Close()
-	f.branch = newer
-	f.openedAt = time.Now()
-	err = f.advanceTo(ctx, newer.getPosition(), nil)
+	defer m.branch.Close()
+	m.branch = newer
+	m.openedAt = time.Now()
+	err = m.advanceTo(ctx, newer.getPosition(), nil)
 	byteCount := 0
-	for _, view := range f.views {
+	for _, view := range m.views {
 		byteCount += view.CountBytes()
 	}
-	f.byteCount.Store(int64(byteCount))
+	m.byteCount.Store(int64(byteCount))
 	return err
 }
 
@@ -263,15 +263,15 @@ func (s ViewSource) openVerified(ctx context.Context, index *seal.Index) (*ScanB
 	return opened, nil
 }
 
-// copyViews brings copies of the views at stepIndexes to the present, in o. Its failure leaves f usable.
-func (f *Follower) copyViews(ctx context.Context, o *observer, stepIndexes []int) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.lastObserver = o
-	o.position = f.position
-	err := f.Err()
+// copyViews brings copies of the views at stepIndexes to the present, in o. Its failure leaves m usable.
+func (m *ViewMaintainer) copyViews(ctx context.Context, o *observer, stepIndexes []int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastObserver = o
+	o.position = m.position
+	err := m.Err()
 	for index := 0; index < len(stepIndexes) && err == nil; index++ {
-		o.addView(f.lander.Index, stepIndexes[index], f.views[stepIndexes[index]].Clone())
+		o.addView(m.lander.Index, stepIndexes[index], m.views[stepIndexes[index]].Clone())
 	}
 	// A round between equal states loads the old rows, so that the primary's snapshot need not wait for the branch's disk.
 	for range maxPrefetchRounds {
@@ -285,7 +285,7 @@ func (f *Follower) copyViews(ctx context.Context, o *observer, stepIndexes []int
 	}
 	if err == nil {
 		// The branch can have a commit that the primary does not show until a standby confirms it.
-		err = seal.WaitForCommitsInProgress(ctx, f.lander.Pool)
+		err = seal.WaitForCommitsInProgress(ctx, m.lander.Pool)
 	}
 	// The second round releases the first snapshot, which is the oldest.
 	for round := 0; round < 2 && err == nil; round++ {
@@ -296,33 +296,33 @@ func (f *Follower) copyViews(ctx context.Context, o *observer, stepIndexes []int
 
 // ObserveViews also keeps the views current on the primary, for duration or until a landing
 // needs them, which then starts at once. It does nothing if enough proposals wait like that.
-func (f *Follower) ObserveViews(duration time.Duration, stepIndexes []int) error {
-	if f.lander.waitingObserverCount.Add(1) > maxWaitingObservers {
-		f.lander.waitingObserverCount.Add(-1)
+func (m *ViewMaintainer) ObserveViews(duration time.Duration, stepIndexes []int) error {
+	if m.lander.waitingObserverCount.Add(1) > maxWaitingObservers {
+		m.lander.waitingObserverCount.Add(-1)
 		return nil
 	}
-	o, err := f.lander.startObserver(f.lifetime, f.source, func(o *observer) error { return f.copyViews(f.lifetime, o, stepIndexes) })
+	o, err := m.lander.startObserver(m.lifetime, m.source, func(o *observer) error { return m.copyViews(m.lifetime, o, stepIndexes) })
 	if err != nil {
-		f.lander.waitingObserverCount.Add(-1)
+		m.lander.waitingObserverCount.Add(-1)
 		return err
 	}
-	f.waiting.Store(o)
+	m.waiting.Store(o)
 	timer := time.AfterFunc(duration, func() {
-		if f.waiting.CompareAndSwap(o, nil) {
+		if m.waiting.CompareAndSwap(o, nil) {
 			o.stop()
 		}
 	})
 	context.AfterFunc(o.lifetime, func() {
 		timer.Stop()
-		f.lander.waitingObserverCount.Add(-1)
+		m.lander.waitingObserverCount.Add(-1)
 	})
 	return nil
 }
 
-// takeObserver returns the observer of [Follower.ObserveViews], once, or nil. f may be nil.
-func (f *Follower) takeObserver() *observer {
-	if f == nil {
+// takeObserver returns the observer of [ViewMaintainer.ObserveViews], once, or nil. m may be nil.
+func (m *ViewMaintainer) takeObserver() *observer {
+	if m == nil {
 		return nil
 	}
-	return f.waiting.Swap(nil)
+	return m.waiting.Swap(nil)
 }

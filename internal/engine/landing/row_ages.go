@@ -20,31 +20,31 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// heatChunkSize keeps each query's snapshot to some tens of milliseconds.
-const heatChunkSize = 10_000
+// ageChunkSize keeps each query's snapshot to some tens of milliseconds.
+const ageChunkSize = 10_000
 
-// rowHeat is the key of a row, and the time since its last write.
-type rowHeat struct {
+// rowAge is the key of a row, and the time since its last write.
+type rowAge struct {
 	key   relational.Row
 	level plan.Level
 	// stepIndexes lists the steps that need the row.
 	stepIndexes []int
 }
 
-// tableHeat has the rows of one table that any step needs, by their encoded key.
-type tableHeat struct {
-	rows    map[string]*rowHeat
+// tableAges has the rows of one table that any step needs, by their encoded key.
+type tableAges struct {
+	rows    map[string]*rowAge
 	horizon plan.Level
 }
 
-// heatMap says how recently customers wrote the rows that a proposal needs. All steps
+// rowAgeMap says how recently customers wrote the rows that a proposal needs. All steps
 // share it, so a key has the same level in each.
-type heatMap struct {
-	tables map[*catalog.Table]*tableHeat
+type rowAgeMap struct {
+	tables map[*catalog.Table]*tableAges
 	// stepRows has each step's rows by table.
-	stepRows []map[*catalog.Table][]*rowHeat
+	stepRows []map[*catalog.Table][]*rowAge
 	// changes has the keys of each statement's view, by the index of the step.
-	changes map[int]plan.Heat
+	changes map[int]plan.AgeHistogram
 }
 
 func convertKey(values []string) relational.Row {
@@ -64,12 +64,12 @@ func listKeyValues(key relational.Row) []string {
 	return values
 }
 
-// newHeatMap lists the rows that the rehearsal wrote, and the anchors' rows in views.
+// newRowAgeMap lists the rows that the rehearsal wrote, and the anchors' rows in views.
 // They are cold until they are measured, unless their values in a view have changed.
-func newHeatMap(steps []*step, tables *catalog.Catalog, updates []execution.UpdatedKeys, views map[int]*incremental.View) *heatMap {
-	heat := &heatMap{tables: map[*catalog.Table]*tableHeat{}, stepRows: make([]map[*catalog.Table][]*rowHeat, len(steps)), changes: map[int]plan.Heat{}}
+func newRowAgeMap(steps []*step, tables *catalog.Catalog, updates []execution.UpdatedKeys, views map[int]*incremental.View) *rowAgeMap {
+	ages := &rowAgeMap{tables: map[*catalog.Table]*tableAges{}, stepRows: make([]map[*catalog.Table][]*rowAge, len(steps)), changes: map[int]plan.AgeHistogram{}}
 	for index := range steps {
-		heat.stepRows[index] = map[*catalog.Table][]*rowHeat{}
+		ages.stepRows[index] = map[*catalog.Table][]*rowAge{}
 	}
 	for _, updated := range updates {
 		index := updated.StatementIndex
@@ -79,15 +79,15 @@ func newHeatMap(steps []*step, tables *catalog.Catalog, updates []execution.Upda
 			continue
 		}
 		for _, values := range updated.Keys {
-			heat.addRow(index, table, convertKey(values), plan.LevelCold)
+			ages.addRow(index, table, convertKey(values), plan.LevelCold)
 		}
 	}
 	for index, view := range views {
 		if !steps[index].IsQuery {
-			heat.addView(index, steps[index].anchor, view)
+			ages.addView(index, steps[index].anchor, view)
 		}
 	}
-	return heat
+	return ages
 }
 
 // getChangeLevel classifies key by the last change of its values in view.
@@ -97,8 +97,8 @@ func getChangeLevel(view *incremental.View, key relational.Row) plan.Level {
 
 // addView counts each change of a key's values, by a write to any table, as a write of
 // its row in anchor, which may be nil.
-func (h *heatMap) addView(stepIndex int, anchor *catalog.Table, view *incremental.View) {
-	changes := plan.Heat{Horizon: plan.GetLevel(view.GetObservedDuration().Seconds())}
+func (h *rowAgeMap) addView(stepIndex int, anchor *catalog.Table, view *incremental.View) {
+	changes := plan.AgeHistogram{Horizon: plan.GetLevel(view.GetObservedDuration().Seconds())}
 	for _, key := range view.ListKeys() {
 		level := getChangeLevel(view, key)
 		changes.RowCounts[level]++
@@ -109,18 +109,18 @@ func (h *heatMap) addView(stepIndex int, anchor *catalog.Table, view *incrementa
 	h.changes[stepIndex] = changes
 }
 
-func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row, level plan.Level) {
+func (h *rowAgeMap) addRow(stepIndex int, table *catalog.Table, key relational.Row, level plan.Level) {
 	// The table's key can have changed since the rehearsal. The attempt then plans again.
 	if slices.Contains(key, nil) || (len(table.Key) > 0 && len(key) != len(table.Key)) {
 		return
 	}
 	if h.tables[table] == nil {
-		h.tables[table] = &tableHeat{rows: map[string]*rowHeat{}}
+		h.tables[table] = &tableAges{rows: map[string]*rowAge{}}
 	}
 	rows := h.tables[table].rows
 	encoded := key.Encode()
 	if rows[encoded] == nil {
-		rows[encoded] = &rowHeat{key: key, level: plan.LevelCold}
+		rows[encoded] = &rowAge{key: key, level: plan.LevelCold}
 	}
 	row := rows[encoded]
 	row.level = min(row.level, level)
@@ -131,7 +131,7 @@ func (h *heatMap) addRow(stepIndex int, table *catalog.Table, key relational.Row
 }
 
 // getLevel returns plan.LevelCold for an unknown row. table may be nil.
-func (h *heatMap) getLevel(table *catalog.Table, key relational.Row) plan.Level {
+func (h *rowAgeMap) getLevel(table *catalog.Table, key relational.Row) plan.Level {
 	if h.tables[table] == nil {
 		return plan.LevelCold
 	}
@@ -143,7 +143,7 @@ func (h *heatMap) getLevel(table *catalog.Table, key relational.Row) plan.Level 
 }
 
 // listKeys returns the known keys of table whose level is selected.
-func (h *heatMap) listKeys(table *catalog.Table, isSelected func(plan.Level) bool) (keys []relational.Row) {
+func (h *rowAgeMap) listKeys(table *catalog.Table, isSelected func(plan.Level) bool) (keys []relational.Row) {
 	if h.tables[table] == nil {
 		return nil
 	}
@@ -157,15 +157,15 @@ func (h *heatMap) listKeys(table *catalog.Table, isSelected func(plan.Level) boo
 
 // measureLevels reads the rows' xmin through connection, which also loads their pages.
 // The rows of a table that it cannot read stay cold.
-func (h *heatMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) (err error) {
+func (h *rowAgeMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) (err error) {
 	if connection.PgConn().TxStatus() != 'I' {
-		_, err = connection.Exec(ctx, `SAVEPOINT pgland_heat`)
+		_, err = connection.Exec(ctx, `SAVEPOINT pgland_row_ages`)
 	}
-	for table, heat := range h.tables {
-		for rows := range slices.Chunk(slices.Collect(maps.Values(heat.rows)), heatChunkSize) {
-			err := heat.measureRows(ctx, connection, clock, table, rows)
+	for table, ages := range h.tables {
+		for rows := range slices.Chunk(slices.Collect(maps.Values(ages.rows)), ageChunkSize) {
+			err := ages.measureRows(ctx, connection, clock, table, rows)
 			if connection.PgConn().TxStatus() == 'E' {
-				_, err = connection.Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_heat`)
+				_, err = connection.Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_row_ages`)
 			}
 			if err != nil && (sqlstate.GetCode(err) == "" || connection.IsClosed()) {
 				return fmt.Errorf("read the age of rows of %s: %w", table.QualifiedName, err)
@@ -175,7 +175,7 @@ func (h *heatMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock
 	return err
 }
 
-func (t *tableHeat) measureRows(ctx context.Context, connection *pgx.Conn, clock clockSamples, table *catalog.Table, rows []*rowHeat) error {
+func (t *tableAges) measureRows(ctx context.Context, connection *pgx.Conn, clock clockSamples, table *catalog.Table, rows []*rowAge) error {
 	var arrays, names, conditions []string
 	var arguments []any
 	for index, column := range table.Key {
@@ -215,11 +215,11 @@ func (t *tableHeat) measureRows(ctx context.Context, connection *pgx.Conn, clock
 }
 
 // fillLoads sets the histograms of loads, which follows steps.
-func (h *heatMap) fillLoads(steps []*step, loads []plan.StepLoad) {
+func (h *rowAgeMap) fillLoads(steps []*step, loads []plan.StepLoad) {
 	for index, rowsByTable := range h.stepRows {
 		load := &loads[index]
-		load.Anchor = plan.Heat{}
-		load.Other = plan.Heat{}
+		load.Anchor = plan.AgeHistogram{}
+		load.Other = plan.AgeHistogram{}
 		changes, hasView := h.changes[index]
 		if hasView {
 			load.Changes = changes
@@ -241,9 +241,9 @@ func (h *heatMap) fillLoads(steps []*step, loads []plan.StepLoad) {
 }
 
 // assignLevels replaces a measurement by getLevel, which receives each encoded key.
-func (h *heatMap) assignLevels(getLevel func(key string) plan.Level) {
-	for _, heat := range h.tables {
-		for key, row := range heat.rows {
+func (h *rowAgeMap) assignLevels(getLevel func(key string) plan.Level) {
+	for _, ages := range h.tables {
+		for key, row := range ages.rows {
 			row.level = getLevel(key)
 		}
 	}
@@ -251,22 +251,22 @@ func (h *heatMap) assignLevels(getLevel func(key string) plan.Level) {
 
 // assignSampleLevels gives a few rows of each table the levels that [plan.Build] runs in
 // the fence and just before it.
-func (h *heatMap) assignSampleLevels() {
+func (h *rowAgeMap) assignSampleLevels() {
 	levels := []plan.Level{0, plan.LevelCold, 1}
-	for _, heat := range h.tables {
-		keys := slices.Sorted(maps.Keys(heat.rows))
+	for _, ages := range h.tables {
+		keys := slices.Sorted(maps.Keys(ages.rows))
 		for index, key := range keys[:min(len(keys), len(levels)*sampleKeyCount)] {
-			heat.rows[key].level = levels[index%len(levels)]
+			ages.rows[key].level = levels[index%len(levels)]
 		}
 	}
 }
 
 // boundLevels keeps a row that was written just now by chance from counting as busy. No
 // row is taken to be more recent than an eighth of its mean time between writes.
-func (h *heatMap) boundLevels(index *seal.Index) {
+func (h *rowAgeMap) boundLevels(index *seal.Index) {
 	const ageShare = 0.125
-	for table, heat := range h.tables {
-		for _, row := range heat.rows {
+	for table, ages := range h.tables {
+		for _, row := range ages.rows {
 			if row.level < plan.GetLevel(ageShare) {
 				rate := index.GetKeyWriteRate(table.OID, table.Key, listKeyValues(row.key))
 				row.level = max(row.level, plan.GetLevel(ageShare/max(rate, 1)))

@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	// At most maxFollowerCount proposals have their views kept, in maxFollowedBytes together.
+	// At most maxViewMaintainerCount proposals have their views kept, in maxMaintainedBytes together.
 	// Each holds one branch, and two while it moves.
-	maxFollowerCount = 16
-	maxFollowedBytes = 512 << 20
-	maxOfferedBytes  = maxFollowedBytes / 4
+	maxViewMaintainerCount = 16
+	maxMaintainedBytes     = 512 << 20
+	maxOfferedBytes        = maxMaintainedBytes / 4
 	// maxExtraOfferCount is the number of offers that are answered while no further views can be kept.
 	maxExtraOfferCount = 4
 	// scanSessionCount is the number of sessions that read changed rows on a branch.
@@ -41,41 +41,41 @@ const (
 	minObservedDuration = 10 * time.Second
 )
 
-// followerRegistry has, by run ID, the views that the leader keeps current for open proposals.
-type followerRegistry struct {
+// viewMaintainerRegistry has, by run ID, the views that the leader keeps current for open proposals.
+type viewMaintainerRegistry struct {
 	mutex   sync.Mutex
-	entries map[string]*followerEntry
+	entries map[string]*viewMaintainerEntry
 }
 
-type followerEntry struct {
+type viewMaintainerEntry struct {
 	store.ViewOfferID
-	// cancel ends follower, or its start.
+	// cancel ends viewMaintainer, or its start.
 	cancel context.CancelFunc
 	// The remaining fields are set when the offer is accepted.
-	follower     *landing.Follower
-	scanDuration time.Duration
-	expiresAt    time.Time
+	viewMaintainer *landing.ViewMaintainer
+	scanDuration   time.Duration
+	expiresAt      time.Time
 }
 
-// findFollower returns nil unless the views of the rehearsal runID are kept.
-func (r *followerRegistry) findFollower(runID string) *landing.Follower {
+// findViewMaintainer returns nil unless the views of the rehearsal runID are kept.
+func (r *viewMaintainerRegistry) findViewMaintainer(runID string) *landing.ViewMaintainer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entry := r.entries[runID]
-	if entry == nil || entry.follower == nil || entry.follower.Err() != nil {
+	if entry == nil || entry.viewMaintainer == nil || entry.viewMaintainer.Err() != nil {
 		return nil
 	}
-	return entry.follower
+	return entry.viewMaintainer
 }
 
 // hasLostViews reports whether the rehearsal of request has kept views that no longer exist.
 func hasLostViews(request *landing.Request) bool {
-	return request.Follower == nil && slices.ContainsFunc(request.Evidence.Rewrites, func(rewrite rehearsal.Rewrite) bool { return rewrite.IsViewKept })
+	return request.ViewMaintainer == nil && slices.ContainsFunc(request.Evidence.Rewrites, func(rewrite rehearsal.Rewrite) bool { return rewrite.IsViewKept })
 }
 
-// refreshFollowers accepts new offers, and discards the views of ended proposals and those beyond the limits.
-func (t *term) refreshFollowers(ctx context.Context) error {
-	registry := &t.followers
+// refreshViewMaintainers accepts new offers, and discards the views of ended proposals and those beyond the limits.
+func (t *term) refreshViewMaintainers(ctx context.Context) error {
+	registry := &t.viewMaintainers
 	registry.mutex.Lock()
 	entries := slices.Collect(maps.Values(registry.entries))
 	registry.mutex.Unlock()
@@ -84,7 +84,7 @@ func (t *term) refreshFollowers(ctx context.Context) error {
 		return err
 	}
 	for _, id := range offerIDs {
-		t.startFollower(ctx, id)
+		t.startViewMaintainer(ctx, id)
 	}
 	if len(entries) == 0 {
 		return nil
@@ -95,70 +95,70 @@ func (t *term) refreshFollowers(ctx context.Context) error {
 	}
 	openIDs, err := t.Store.SelectOpenProposals(ctx, proposalIDs)
 	if err == nil {
-		t.evictFollowers(entries, openIDs)
+		t.evictViewMaintainers(entries, openIDs)
 	}
 	return err
 }
 
-// evictFollowers keeps the longest scans among those of entries whose proposals are in openIDs.
-func (t *term) evictFollowers(entries []*followerEntry, openIDs []string) {
-	t.followers.mutex.Lock()
-	defer t.followers.mutex.Unlock()
-	slices.SortFunc(entries, func(left, right *followerEntry) int { return cmp.Compare(right.scanDuration, left.scanDuration) })
-	var usage followerUsage
+// evictViewMaintainers keeps the longest scans among those of entries whose proposals are in openIDs.
+func (t *term) evictViewMaintainers(entries []*viewMaintainerEntry, openIDs []string) {
+	t.viewMaintainers.mutex.Lock()
+	defer t.viewMaintainers.mutex.Unlock()
+	slices.SortFunc(entries, func(left, right *viewMaintainerEntry) int { return cmp.Compare(right.scanDuration, left.scanDuration) })
+	var usage viewMaintainerUsage
 	for _, entry := range entries {
 		var cause error
 		isOpen := slices.Contains(openIDs, entry.ProposalID)
-		if isOpen && entry.follower != nil {
-			cause = entry.follower.Err()
+		if isOpen && entry.viewMaintainer != nil {
+			cause = entry.viewMaintainer.Err()
 			if cause == nil {
-				cause = usage.addFollower(entry.follower.CountBytes(), time.Until(entry.expiresAt))
+				cause = usage.addViewMaintainer(entry.viewMaintainer.CountBytes(), time.Until(entry.expiresAt))
 			}
 		}
 		if cause != nil {
 			t.Logger.Warn("the results of a rehearsal's scans are no longer kept", "proposal", entry.ProposalID, "cause", cause)
 		}
 		if cause != nil || !isOpen {
-			t.followers.removeEntry(entry)
+			t.viewMaintainers.removeEntry(entry)
 		}
 	}
 }
 
 // removeEntry needs the mutex.
-func (r *followerRegistry) removeEntry(entry *followerEntry) {
+func (r *viewMaintainerRegistry) removeEntry(entry *viewMaintainerEntry) {
 	entry.cancel()
 	delete(r.entries, entry.RunID)
 }
 
-// followerUsage sums the resources of followers.
-type followerUsage struct{ followerCount, byteCount int }
+// viewMaintainerUsage sums the resources of view maintainers.
+type viewMaintainerUsage struct{ viewMaintainerCount, byteCount int }
 
-// addFollower counts one more follower, or returns the limit that it would exceed.
-func (u *followerUsage) addFollower(byteCount int, remainingRetention time.Duration) error {
+// addViewMaintainer counts one more view maintainer, or returns the limit that it would exceed.
+func (u *viewMaintainerUsage) addViewMaintainer(byteCount int, remainingRetention time.Duration) error {
 	switch {
 	case remainingRetention <= 0:
 		return errors.New("the proposal has waited far longer than its scans take")
-	case u.followerCount == maxFollowerCount:
+	case u.viewMaintainerCount == maxViewMaintainerCount:
 		return errors.New("too many proposals with longer scans are waiting")
-	case u.byteCount+byteCount > maxFollowedBytes:
+	case u.byteCount+byteCount > maxMaintainedBytes:
 		return errors.New("proposals with longer scans use the memory")
 	}
-	u.followerCount++
+	u.viewMaintainerCount++
 	u.byteCount += byteCount
 	return nil
 }
 
-// startFollower answers a new offer in the background, unless too many are being
+// startViewMaintainer answers a new offer in the background, unless too many are being
 // answered. Its views replace those of the proposal's earlier rehearsals.
-func (t *term) startFollower(ctx context.Context, id store.ViewOfferID) {
-	registry := &t.followers
+func (t *term) startViewMaintainer(ctx context.Context, id store.ViewOfferID) {
+	registry := &t.viewMaintainers
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
-	if registry.entries[id.RunID] != nil || len(registry.entries) >= maxFollowerCount+maxExtraOfferCount {
+	if registry.entries[id.RunID] != nil || len(registry.entries) >= maxViewMaintainerCount+maxExtraOfferCount {
 		return
 	}
 	lifetime, cancel := context.WithCancel(ctx)
-	entry := &followerEntry{ViewOfferID: id, cancel: cancel}
+	entry := &viewMaintainerEntry{ViewOfferID: id, cancel: cancel}
 	for _, earlier := range registry.entries {
 		if earlier.ProposalID == id.ProposalID {
 			registry.removeEntry(earlier)
@@ -180,8 +180,8 @@ func (t *term) startFollower(ctx context.Context, id store.ViewOfferID) {
 	})
 }
 
-// acceptOffer completes entry with a follower that lasts as long as ctx.
-func (t *term) acceptOffer(ctx context.Context, entry *followerEntry) error {
+// acceptOffer completes entry with a view maintainer that lasts as long as ctx.
+func (t *term) acceptOffer(ctx context.Context, entry *viewMaintainerEntry) error {
 	var offer viewOffer
 	encoded, err := t.Store.GetViewOffer(ctx, entry.RunID)
 	if err == nil {
@@ -201,19 +201,19 @@ func (t *term) acceptOffer(ctx context.Context, entry *followerEntry) error {
 	if err != nil {
 		return err
 	}
-	// Under the submitter's name, a follower could wait for the branch of the rehearsal that waits for it.
+	// Under the submitter's name, a view maintainer could wait for the branch of the rehearsal that waits for it.
 	source := landing.ViewSource{Role: offer.Role, OpenBranch: t.newBranchOpener(entry.ProposalID, offer.Role), Dependencies: offer.Dependencies}
-	follower, err := t.lander.FollowViews(ctx, source, start, offer.Views)
+	viewMaintainer, err := t.lander.MaintainViews(ctx, source, start, offer.Views)
 	if err != nil {
 		return err
 	}
-	err = follower.ObserveViews(max(minObservedDuration, offer.ScanDuration), slices.Collect(maps.Keys(offer.Views)))
+	err = viewMaintainer.ObserveViews(max(minObservedDuration, offer.ScanDuration), slices.Collect(maps.Keys(offer.Views)))
 	if err != nil {
 		t.Logger.Warn("the results of a rehearsal's scans stay on a branch", "proposal", entry.ProposalID, "error", err)
 	}
-	t.followers.mutex.Lock()
-	defer t.followers.mutex.Unlock()
-	entry.follower = follower
+	t.viewMaintainers.mutex.Lock()
+	defer t.viewMaintainers.mutex.Unlock()
+	entry.viewMaintainer = viewMaintainer
 	entry.scanDuration = offer.ScanDuration
 	entry.expiresAt = time.Now().Add(max(minRetention, retentionFactor*offer.ScanDuration))
 	return nil

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFollowerStopsWaitingForASecondBranch(t *testing.T) {
+func TestViewMaintainerStopsWaitingForASecondBranch(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		source := ViewSource{OpenBranch: func(ctx context.Context) (*ScanBranch, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}}
-		follower := &Follower{lander: NewLander(Options{}), source: source}
-		require.ErrorContains(t, follower.moveToNewBranch(t.Context()), "no second branch")
+		viewMaintainer := &ViewMaintainer{lander: NewLander(Options{}), source: source}
+		require.ErrorContains(t, viewMaintainer.moveToNewBranch(t.Context()), "no second branch")
 	})
 }

@@ -26,8 +26,8 @@ func GetLevel(ageSeconds float64) Level {
 
 func (l Level) getMaxAge() time.Duration { return firstLevelAge << l }
 
-// Heat describes how recently the rows of a set were written.
-type Heat struct {
+// AgeHistogram describes how recently the rows of a set were written.
+type AgeHistogram struct {
 	RowCounts [LevelCold + 1]int
 	// Horizon is the level of the oldest row version, or 0 if that is unknown. Nothing is
 	// known about earlier traffic, for example if the table was loaded a minute ago.
@@ -35,7 +35,7 @@ type Heat struct {
 }
 
 // countRows returns the number of rows with a level from first to last.
-func (h *Heat) countRows(first, last Level) int {
+func (h *AgeHistogram) countRows(first, last Level) int {
 	rowCount := 0
 	for level := first; level <= last; level++ {
 		rowCount += h.RowCounts[level]
@@ -49,7 +49,7 @@ func (h *Heat) countRows(first, last Level) int {
 // earlier than that with probability exp(-λa). The density of ages at a therefore
 // equals the expected total rate of the rows that are older than a. That rate cannot
 // grow with a, so the greatest density of the levels counts.
-func (h *Heat) getRateFrom(first Level) float64 {
+func (h *AgeHistogram) getRateFrom(first Level) float64 {
 	if h.countRows(first, LevelCold) == 0 {
 		return 0
 	}
@@ -64,6 +64,6 @@ func (h *Heat) getRateFrom(first Level) float64 {
 }
 
 // getRate estimates the writes per second to the rows with a level from first to last.
-func (h *Heat) getRate(first, last Level) float64 {
+func (h *AgeHistogram) getRate(first, last Level) float64 {
 	return h.getRateFrom(first) - h.getRateFrom(last+1)
 }
