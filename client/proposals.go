@@ -23,6 +23,8 @@ type Submission struct {
 	Variables []string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
+	// LandingTimes apply with Land.
+	LandingTimes model.LandingTimes
 	// AfterID, if set, is a proposal on top of which this one is rehearsed, and after which it lands.
 	AfterID string
 	// ChangeKey, if set, makes the proposal the newest revision of that change. At most one revision lands.
@@ -56,7 +58,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*model.Prop
 	proposal, err := call[model.Proposal](ctx, c, request{
 		method: http.MethodPost,
 		path:   proposalsPath,
-		query:  query,
+		query:  addLandingTimes(query, submission.LandingTimes),
 		header: http.Header{"Content-Type": {"application/sql"}, "Idempotency-Key": {key}},
 		body:   []byte(submission.Source),
 	})
@@ -80,7 +82,7 @@ func (c *Client) GetProposal(ctx context.Context, id string) (*model.Proposal, e
 // RequestLanding asks for the landing of a proposal and returns it without
 // waiting. A proposal that has a verdict is returned unchanged.
 func (c *Client) RequestLanding(ctx context.Context, id string) (*model.Proposal, error) {
-	return c.callProposal(ctx, id, request{method: http.MethodPost, path: "/land"})
+	return c.RequestLandingAt(ctx, id, model.LandingTimes{})
 }
 
 // Cancel refuses an open proposal with [model.ReasonCancelled]. A proposal that

@@ -38,19 +38,23 @@ func (c *Client) Run(ctx context.Context, submission Submission, onProgress Prog
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForLanding(ctx, proposal, onProgress)
+	return c.waitForLanding(ctx, proposal, submission.LandingTimes, onProgress)
 }
 
 // Land requests the landing of a proposal and waits for its verdict. If the
 // proposal already has one, Land returns it.
 func (c *Client) Land(ctx context.Context, id string, onProgress ProgressFunc) (*model.Proposal, error) {
-	proposal, err := c.callProposal(ctx, id, request{
-		method: http.MethodPost, path: "/land", query: url.Values{"wait_ms": {strconv.FormatInt(landWaitDuration.Milliseconds(), 10)}}, pollDuration: landWaitDuration,
-	})
+	return c.LandAt(ctx, id, model.LandingTimes{}, onProgress)
+}
+
+// LandAt is Land with the bounds of [Client.RequestLandingAt].
+func (c *Client) LandAt(ctx context.Context, id string, times model.LandingTimes, onProgress ProgressFunc) (*model.Proposal, error) {
+	query := addLandingTimes(url.Values{"wait_ms": {strconv.FormatInt(landWaitDuration.Milliseconds(), 10)}}, times)
+	proposal, err := c.callProposal(ctx, id, request{method: http.MethodPost, path: "/land", query: query, pollDuration: landWaitDuration})
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForLanding(ctx, proposal, onProgress)
+	return c.waitForLanding(ctx, proposal, times, onProgress)
 }
 
 // WaitForVerdict waits until a proposal has landed or is refused. It does not
@@ -71,14 +75,14 @@ func isRehearsed(proposal *model.Proposal) bool {
 
 // waitForLanding waits for the verdict. It repeats the landing request whenever
 // the record lacks it, as it can after a failover or a repeated submission.
-func (c *Client) waitForLanding(ctx context.Context, proposal *model.Proposal, onProgress ProgressFunc) (*model.Proposal, error) {
+func (c *Client) waitForLanding(ctx context.Context, proposal *model.Proposal, times model.LandingTimes, onProgress ProgressFunc) (*model.Proposal, error) {
 	needsAction := func(proposal *model.Proposal) bool { return hasVerdict(proposal) || !proposal.LandRequested }
 	for {
 		var err error
 		if proposal, err = c.waitUntil(ctx, proposal, needsAction, onProgress); err != nil || hasVerdict(proposal) {
 			return proposal, markOutcomeUnknown(err)
 		}
-		if proposal, err = c.RequestLanding(ctx, proposal.ID); err != nil {
+		if proposal, err = c.RequestLandingAt(ctx, proposal.ID, times); err != nil {
 			return nil, markOutcomeUnknown(err)
 		}
 	}

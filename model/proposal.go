@@ -62,7 +62,11 @@ type Proposal struct {
 	// LandRequested is true once a principal has asked for the landing.
 	LandRequested bool      `json:"land_requested"`
 	SubmittedAt   time.Time `json:"submitted_at"`
-	// Deadline is the time at which an open proposal is refused.
+	// LandingTimes are those of the landing request. Version does not change with Hold, which is nil unless the rehearsal has passed.
+	LandingTimes LandingTimes `json:"landing_times,omitzero"`
+	Hold         *Hold        `json:"hold,omitempty"`
+	Override     *Override    `json:"override,omitempty"`
+	// Deadline is the time at which an open proposal is refused. It is zero while a requested landing is held.
 	Deadline time.Time `json:"deadline,omitzero"`
 	// Approval is nil before the rehearsal has passed, and after a refusal that
 	// no approval preceded.

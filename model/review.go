@@ -77,7 +77,7 @@ func (p *Proposal) NeedsApproval() bool {
 type AuditEvent struct {
 	ID         int64     `json:"id"`
 	OccurredAt time.Time `json:"occurred_at"`
-	Action     string    `json:"action" enum:"submitted,revision_added,landing_requested,approved,landed,refused,paused,resumed,forgotten,effect_resolved,signed_in,token_created,token_revoked,policy_changed,rule_saved,rule_removed,requirement_saved,requirement_removed,group_saved,group_removed,declaration_saved,declaration_removed,declaration_expired"`
+	Action     string    `json:"action" enum:"submitted,revision_added,landing_requested,approved,landed,refused,paused,resumed,forgotten,effect_resolved,signed_in,token_created,token_revoked,policy_changed,rule_saved,rule_removed,requirement_saved,requirement_removed,group_saved,group_removed,window_saved,window_removed,frozen,unfrozen,overridden,landing_scheduled,landing_suspended,declaration_saved,declaration_removed,declaration_expired"`
 	// Actor is a principal or an administrator's database login. It is empty for
 	// an action of pgland itself.
 	Actor      string `json:"actor"`

@@ -21,6 +21,9 @@ type Status struct {
 	// OpenProposals counts the proposals in each open state that has any.
 	OpenProposals map[State]int64 `json:"open_proposals"`
 	Effects       DeliveryCounts  `json:"effects"`
+	// Freeze is nil unless landings are frozen.
+	Freeze  *Freeze  `json:"freeze,omitempty"`
+	Windows []Window `json:"windows,omitempty"`
 }
 
 // NodeAgentStatus is the state of the node agent on the primary.

@@ -21,6 +21,7 @@ const (
 	EffectConflict   = "PL003"
 	InvalidShadowJob = "PL004"
 	Paused           = "PL005"
+	Held             = "PL006"
 	StaleRead        = "PL010"
 	StaleCopy        = "PL020"
 	RangeConflict    = "PL021"

@@ -1,5 +1,5 @@
 // Package approval reads and changes the approval policy: whether proposals need
-// an approval, the rules that grant one automatically, and the requirements for more.
+// an approval, the rules that grant one automatically, the requirements for more, and the landing windows.
 //
 // The policy is in the database and only an administrator can change it, so all
 // servers apply the same one. The database also evaluates and enforces it;
@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/model"
 )
 
 // Wildcard matches every value in a list of a [Rule].
@@ -25,6 +26,7 @@ const Wildcard = "*"
 type Policy struct {
 	IsRequired bool `json:"approval_required"`
 	RuleSet
+	Windows []model.Window `json:"windows"`
 }
 
 // RuleSet is the content of a rules file.
@@ -55,15 +57,15 @@ type Change struct {
 	IsRequired *bool
 	// Rules replaces all current rules, requirements and groups.
 	Rules *RuleSet
+	// Windows replaces all landing windows.
+	Windows *[]model.Window
 }
 
-// Validate reports an invalid rule, requirement or group.
+// Validate reports an invalid rule, requirement, group or window.
 func (c Change) Validate() error {
-	if c.Rules == nil {
-		return nil
-	}
-	set := c.Rules
+	set := cmp.Or(c.Rules, &RuleSet{})
 	return cmp.Or(
+		validateWindows(*cmp.Or(c.Windows, &[]model.Window{})),
 		validateNames("rule", set.Rules, func(rule Rule) string { return rule.Name }),
 		validateNames("requirement", set.Requirements, func(requirement Requirement) string { return requirement.Name }),
 		validateNames("group", set.Groups, func(group Group) string { return group.Name }),
@@ -90,8 +92,8 @@ func GetPolicy(ctx context.Context, connection *pgx.Conn) (policy Policy, err er
 		       (SELECT coalesce(jsonb_agg(r ORDER BY name), '[]') FROM pgland.approval_rules r),
 		       (SELECT coalesce(jsonb_agg(r ORDER BY name), '[]')
 		        FROM (SELECT name, tables, min_rows, approver_count AS approvers, group_name AS "group" FROM pgland.approval_requirements) r),
-		       (SELECT coalesce(jsonb_agg(g ORDER BY name), '[]') FROM pgland.approval_groups g)`,
-	).Scan(&policy.IsRequired, &policy.Rules, &policy.Requirements, &policy.Groups)
+		       (SELECT coalesce(jsonb_agg(g ORDER BY name), '[]') FROM pgland.approval_groups g), (`+store.WindowsQuery+`)`,
+	).Scan(&policy.IsRequired, &policy.Rules, &policy.Requirements, &policy.Groups, &policy.Windows)
 	if err != nil {
 		return Policy{}, fmt.Errorf("read the approval policy: %w", err)
 	}
@@ -115,6 +117,11 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 				return err
 			}
 			if err := replaceRequirements(ctx, transaction, change.Rules.Requirements, change.Rules.Groups); err != nil {
+				return err
+			}
+		}
+		if change.Windows != nil {
+			if err := replaceWindows(ctx, transaction, *change.Windows); err != nil {
 				return err
 			}
 		}

@@ -28,6 +28,7 @@ func RedactProposal(proposal *model.Proposal) *model.Proposal {
 		SubmittedAt: proposal.SubmittedAt, Deadline: proposal.Deadline, Approval: proposal.Approval, Redacted: true,
 		AfterID: proposal.AfterID, Part: proposal.Part, RevertsID: proposal.RevertsID, RevertedByID: proposal.RevertedByID,
 		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates, ActsFor: proposal.ActsFor,
+		LandingTimes: proposal.LandingTimes, Hold: proposal.Hold, Override: proposal.Override,
 	}
 	if proposal.Series != nil {
 		redacted.Series = &model.Series{LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}

@@ -17,12 +17,24 @@ const (
 	ScopeApprove Scope = "approve"
 	ScopeResolve Scope = "resolve"
 	ScopeForget  Scope = "forget"
+	// ScopeFreeze and ScopeOverride can lift a restriction for others, so no token has them by default.
+	ScopeFreeze   Scope = "freeze"
+	ScopeOverride Scope = "override"
 )
 
 var (
-	allScopes          = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel, ScopeApprove, ScopeResolve, ScopeForget}
-	defaultAgentScopes = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel}
+	allScopes           = append(slices.Clone(defaultPersonScopes), ScopeFreeze, ScopeOverride)
+	defaultPersonScopes = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel, ScopeApprove, ScopeResolve, ScopeForget}
+	defaultAgentScopes  = []Scope{ScopeRead, ScopeSubmit, ScopeLand, ScopeCancel}
 )
+
+// ListScopes returns the names of all scopes.
+func ListScopes() (names []string) {
+	for _, scope := range allScopes {
+		names = append(names, string(scope))
+	}
+	return names
+}
 
 // HasScope reports whether the principal's token has scope.
 func (p *Principal) HasScope(scope Scope) bool { return slices.Contains(p.Scopes, string(scope)) }
@@ -32,8 +44,8 @@ func validateScopes(kind Kind, scopes []string) error {
 		if !slices.Contains(allScopes, Scope(scope)) {
 			return fmt.Errorf("scope is %q, expected one of %q", scope, allScopes)
 		}
-		if kind == KindAgent && Scope(scope) == ScopeApprove {
-			return fmt.Errorf("an agent cannot have the scope %q", ScopeApprove)
+		if kind == KindAgent && (Scope(scope) == ScopeApprove || Scope(scope) == ScopeOverride) {
+			return fmt.Errorf("an agent cannot have the scope %q", scope)
 		}
 	}
 	return nil
@@ -49,5 +61,5 @@ func resolveScopes(kind Kind, requested []string) []Scope {
 	case kind == KindAgent:
 		return defaultAgentScopes
 	}
-	return allScopes
+	return defaultPersonScopes
 }

@@ -53,8 +53,7 @@ type TokenRequest struct {
 	ActsFor string
 	// Role is a proposal role. It may be empty if there is only one.
 	Role string
-	// Scopes are [Scope] values. Empty means all of them for a person, and all
-	// but approve and resolve for an agent.
+	// Scopes are [Scope] values. Empty selects the defaults for Kind.
 	Scopes []string
 	// AllowsOIDC lets the person whose verified email address is Principal sign in
 	// to the web page through OIDC, with this token's role and scopes.

@@ -171,6 +171,9 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		if ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
 			return err
 		}
+		if sqlstate.GetCode(err) == sqlstate.Held {
+			return j.Store.RecheckLanding(ctx, j.ProposalID, j.Config.RehearsedTimeout.Duration())
+		}
 		hasWaited, waitError := j.waitForObstacle(ctx, current, err)
 		if waitError != nil {
 			return waitError

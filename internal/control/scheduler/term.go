@@ -80,6 +80,11 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 	t.tasks.Go(func() { s.repeat(ctx, "keep the results of scans", pollInterval, nil, t.refreshViewMaintainers) })
 	t.tasks.Go(func() { s.repeat(ctx, "summarize finished proposals", time.Minute, nil, t.Store.SummarizeSearchBlocks) })
 	t.tasks.Go(func() { s.repeat(ctx, "forget finished erasures", maintenanceInterval, nil, t.Store.ForgetErasures) })
+	t.tasks.Go(func() {
+		s.repeat(ctx, "start and suspend held landings", pollInterval, nil, func(ctx context.Context) error {
+			return s.Store.RecheckLandings(ctx, s.Config.RehearsedTimeout.Duration())
+		})
+	})
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {

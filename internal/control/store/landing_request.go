@@ -14,15 +14,15 @@ import (
 type LandingRequest struct {
 	store      *Store
 	proposalID string
-	// hasStarted is false if the proposal has a verdict, or waits for its rehearsal, an approval or a predecessor.
+	// hasStarted is false if the proposal has a verdict, or waits for its rehearsal, an approval, a predecessor or the end of a hold.
 	hasStarted  bool
 	decided     <-chan struct{}
 	unsubscribe func()
 }
 
 // RequestLanding is SaveLandingRequest that returns the proposal without waiting for its verdict.
-func (s *Store) RequestLanding(ctx context.Context, id, principal string) (model.Proposal, error) {
-	request, err := s.SaveLandingRequest(ctx, id, principal)
+func (s *Store) RequestLanding(ctx context.Context, id, principal string, times model.LandingTimes) (model.Proposal, error) {
+	request, err := s.SaveLandingRequest(ctx, id, principal, times)
 	if err != nil {
 		return model.Proposal{}, err
 	}
@@ -30,9 +30,10 @@ func (s *Store) RequestLanding(ctx context.Context, id, principal string) (model
 	return s.GetProposal(ctx, id)
 }
 
-// SaveLandingRequest durably asks for a proposal to land, now or after its rehearsal and approval. It
-// changes nothing if that was asked before or there is a verdict. The caller closes the result.
-func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string) (*LandingRequest, error) {
+// SaveLandingRequest durably asks for a proposal to land, now or after its rehearsal and approval. If that was
+// asked before, it only replaces the bounds that are not zero in times. It changes nothing if there is a verdict.
+// The caller closes the result.
+func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string, times model.LandingTimes) (*LandingRequest, error) {
 	if !isValidID(id) {
 		return nil, ErrNotFound
 	}
@@ -42,13 +43,14 @@ func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string) (*
 	batch.Queue(`
 		UPDATE pgland.proposals SET land_requested_by = $2, land_requested_at = now(), version = version + 1
 		WHERE id = $1 AND land_requested_by IS NULL AND state IN `+openStates, id, principal)
+	queueLandingTimes(batch, id, principal, times)
 	queueLandingStart(batch, id)
 	batch.Queue(`SELECT coalesce((SELECT state IN ('sealing', 'landing') FROM pgland.proposals WHERE id = $1), false)`, id).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&request.hasStarted) })
 	err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id)
 	if err != nil {
 		request.Close()
-		return nil, fmt.Errorf("store the landing request: %w", err)
+		return nil, fmt.Errorf("store the landing request: %w", convertTimesError(err))
 	}
 	return request, nil
 }

@@ -9,19 +9,25 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// ExpireProposals refuses the open proposals whose deadline has passed, and
+// ExpireProposals refuses the open proposals whose deadline or LandingTimes.Before has passed, and
 // returns their IDs. The verdicts still need confirmation.
 func (s *Store) ExpireProposals(ctx context.Context) (ids []string, err error) {
 	batch := newWrite()
 	// The time in the queue counts from the predecessor's verdict.
-	queueRefusal(batch, `deadline < now() AND (after_id IS NULL OR state <> 'queued'
+	queueRefusal(batch, `deadline < now() AND held_since IS NULL AND (after_id IS NULL OR state <> 'queued'
 		OR EXISTS (SELECT FROM pgland.verdicts WHERE proposal_id = after_id AND decided_at < now() - $3::interval))`, &model.Refusal{
 		Reason:  model.ReasonExpired,
 		Message: "the proposal's deadline passed before it could land",
 		Hint:    "Submit it again.",
 	}, nil, submissionTimeout).Query(collectInto(&ids, pgx.RowTo[string]))
+	var lateIDs []string
+	queueRefusal(batch, `land_before <= now()`, &model.Refusal{
+		Reason:  model.ReasonExpired,
+		Message: "the proposal had not landed by the time that --before gave",
+		Hint:    "Submit it again.",
+	}, nil).Query(collectInto(&lateIDs, pgx.RowTo[string]))
 	err = s.sendWrite(ctx, s.pool, batch)
-	return ids, err
+	return append(ids, lateIDs...), err
 }
 
 // DeleteGarbage removes what finished transactions and departed servers left, and records the expiry of declarations.

@@ -32,7 +32,7 @@ const (
 		coalesce((SELECT id FROM pgland.proposals undo JOIN pgland.verdicts ON proposal_id = id WHERE reverts_id = p.id AND undo.state = 'landed' AND confirmed), ''),
 		pgland.describe_revision(p.change_key, p.revision_number), p.ticket_url,
 		v.proposal_id IS NULL AND EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id),
-		EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.series_id)`
+		EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.series_id), ` + holdColumns
 	summaryJoins = ` LEFT JOIN pgland.verdicts v ON v.proposal_id = p.id
 		LEFT JOIN pgland.rehearsals r ON r.proposal_id = p.id AND r.number = 1 `
 )
@@ -49,11 +49,17 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 	var hasUnconfirmedRehearsal bool
 	var hasOpenPredecessor bool
 	var isSeriesPaused bool
+	var isDeadlineStopped bool
 	err := row.Scan(append([]any{
 		&p.ID, &p.Title, &p.State, &p.Reason, &p.Strategy, &p.Progress, &p.Version,
 		&p.Submitter, &p.ActsFor, &p.Role, &p.LandRequested, &p.SubmittedAt, &p.Deadline, &p.Approval, &p.hasUnconfirmedVerdict, &hasUnconfirmedRehearsal,
 		&p.AfterID, &hasOpenPredecessor, &p.Series, &p.Part, &p.RevertsID, &p.RevertedByID, &p.Revision, &p.TicketURL, &p.Paused, &isSeriesPaused,
+		&p.LandingTimes, &p.Hold, &p.Override, &isDeadlineStopped,
 	}, extraColumns...)...)
+	err = cmp.Or(err, cipher.DecryptText(&p.Progress))
+	if isDeadlineStopped {
+		p.Deadline = time.Time{}
+	}
 	switch {
 	case p.hasUnconfirmedVerdict && p.LandRequested:
 		p.State, p.Reason, p.Progress, p.Verdict = model.StateLanding, "", unconfirmedProgress, nil
@@ -64,12 +70,16 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 		p.Deadline = time.Time{}
 	case p.LandRequested && p.NeedsApproval():
 		p.Progress = "waiting for approval by " + p.Approval.DescribeMissingApprovers()
+	case p.Hold != nil && p.LandRequested && p.Series != nil && p.Progress != "":
+		p.Progress = p.Hold.Describe() + "; " + p.Progress
+	case p.Hold != nil && p.LandRequested:
+		p.Progress = p.Hold.Describe()
 	case isSeriesPaused && p.State == model.StateRehearsed:
 		p.Progress = "its series is paused"
 	case hasOpenPredecessor && (p.LandRequested || p.State == model.StateQueued):
 		p.Progress = "waiting for proposal " + p.AfterID
 	}
-	return cmp.Or(err, cipher.DecryptText(&p.Progress))
+	return err
 }
 
 // GetProposal returns the whole record. If there is a verdict that is not yet

@@ -54,6 +54,8 @@ type Submission struct {
 	TicketURL string
 	// Land requests the landing as soon as the rehearsal passes.
 	Land bool
+	// LandingTimes apply with Land.
+	LandingTimes model.LandingTimes
 	// MaxOpenProposals limits the open proposals of all submitters. 0 is no limit.
 	MaxOpenProposals int
 	// MaxOpenPerSubmitter limits those of Submitter. 0 is no limit.
@@ -94,6 +96,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	if submission.IsErasure {
 		batch.Queue(`INSERT INTO pgland.erasures SELECT id FROM pgland.proposals WHERE id = $1`, newID)
 	}
+	queueLandingTimes(batch, newID, submission.Submitter, submission.LandingTimes)
 	batch.Queue(`
 		SELECT coalesce(min(id), ''), coalesce(bool_and(source_hash = $3 AND role_name = $4 AND coalesce(after_id, '') = $5 AND coalesce(change_key, '') = $8), false),
 		  count(land_requested_by) > 0, EXISTS (SELECT FROM pgland.proposals WHERE reverts_id = $6 AND state = 'landed'),
@@ -122,7 +125,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		}
 	}
 	if submission.Land && !isLandRequested {
-		return s.RequestLanding(ctx, id, submission.Submitter)
+		return s.RequestLanding(ctx, id, submission.Submitter, submission.LandingTimes)
 	}
 	return s.GetProposal(ctx, id)
 }

@@ -52,7 +52,7 @@ func (c *Cluster) prepareDatabase(ctx context.Context) error {
 			return err
 		}
 	}
-	token, err := auth.CreateToken(ctx, connection, auth.TokenRequest{Principal: tokenPrincipal, Kind: auth.KindPerson, Role: AppRole})
+	token, err := auth.CreateToken(ctx, connection, auth.TokenRequest{Principal: tokenPrincipal, Kind: auth.KindPerson, Role: AppRole, Scopes: auth.ListScopes()})
 	if err != nil {
 		return fmt.Errorf("create a token: %w", err)
 	}

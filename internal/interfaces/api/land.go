@@ -13,6 +13,7 @@ const landOperationID = "land-proposal"
 type landProposalInput struct {
 	ID               string `path:"id"`
 	WaitMilliseconds int64  `query:"wait_ms" minimum:"0" maximum:"30000" doc:"How long to wait for the verdict, if the landing can start at once. The current record is returned in either case."`
+	LandingTimesInput
 }
 
 func (i *landProposalInput) getWait() time.Duration {
@@ -44,9 +45,12 @@ func (a *API) landProposal(ctx context.Context, current *call, input *landPropos
 	} else if err := current.checkAccess(writeContext, input.ID); err != nil {
 		return nil, err
 	}
-	request, err := current.Store.SaveLandingRequest(writeContext, input.ID, current.principal.Name)
-	if err != nil {
+	if err := current.checkNewTimes(writeContext, input); err != nil {
 		return nil, err
+	}
+	request, err := current.Store.SaveLandingRequest(writeContext, input.ID, current.principal.Name, model.LandingTimes(input.LandingTimesInput))
+	if err != nil {
+		return nil, convertHoldError(err)
 	}
 	defer request.Close()
 	current.releaseWriteSlot()

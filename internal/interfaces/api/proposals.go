@@ -46,6 +46,7 @@ type listProposalsInput struct {
 func (a *API) addProposalOperations() {
 	a.addSubmitOperation()
 	a.addPauseOperations()
+	a.addHoldOperations()
 	a.addDiffOperation()
 	addOperation(a, huma.Operation{
 		OperationID: "list-proposals", Method: http.MethodGet, Path: "/v1/proposals", Summary: "List proposals, newest first",

@@ -35,6 +35,9 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 	}
 	status.OpenProposals = stored.OpenCounts
 	status.Idle = stored.IsIdle
+	if status.Freeze, status.Windows, err = current.Store.GetSchedule(ctx); err != nil {
+		return nil, err
+	}
 	for _, server := range stored.Servers {
 		status.Servers = append(status.Servers, model.ServerStatus{Name: server.Name, Alive: server.IsAlive, HeartbeatAt: server.HeartbeatAt})
 		if server.IsLeader {

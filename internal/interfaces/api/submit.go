@@ -32,6 +32,7 @@ type submitInput struct {
 	AfterID        string   `query:"after" doc:"The ID of a proposal. This one is rehearsed on top of it, lands only after it, and is refused if it is."`
 	ChangeKey      string   `query:"change" maxLength:"200" pattern:"^[!-~]*$" patternDescription:"printable ASCII without spaces" doc:"Makes the proposal the newest revision of this change, and refuses the open one. At most one revision lands."`
 	TicketURL      string   `query:"ticket" maxLength:"2000" pattern:"^https?://[!-~]+$" patternDescription:"an HTTP or HTTPS URL in ASCII" doc:"A link that is shown with the proposal."`
+	LandingTimesInput
 
 	mediaType string
 	content   []byte
@@ -62,8 +63,13 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	if err := current.checkScope(auth.ScopeLand); err != nil && input.Land {
 		return nil, err
 	}
+	if err := input.validate(); err != nil {
+		return nil, err
+	}
 	limits := a.options.Config
 	switch {
+	case !input.Land && (!input.At.IsZero() || !input.Before.IsZero()):
+		return nil, newProblem(model.ErrorInvalidRequest, "at and before apply only with land=true")
 	case input.readError != nil:
 		problem := newProblem(model.ErrorInvalidRequest, "the request body is incomplete: %v", input.readError)
 		problem.Status = http.StatusRequestTimeout
@@ -96,7 +102,7 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
 		RevertsID: file.RevertsID, ChangeKey: input.ChangeKey, CanCancel: current.principal.HasScope(auth.ScopeCancel), TicketURL: input.TicketURL,
 		IsErasure:           file.IsErasure,
-		MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal,
+		MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal, LandingTimes: model.LandingTimes(input.LandingTimesInput),
 	})
 	switch {
 	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:

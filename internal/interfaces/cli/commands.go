@@ -9,6 +9,7 @@ func addCommands(root *cobra.Command) {
 		newShowCommand(), newListCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand(), newStatusCommand(), newEffectsCommand(),
 		newRowsCommand(), newUndoCommand(), newForgetCommand(), newExplainCommand(),
 		newApproveCommand(), newRejectCommand(), newAuditCommand(), newPolicyCommand(), newDeclareCommand(),
+		newFreezeCommand(), newUnfreezeCommand(), newOverrideCommand(),
 		newBranchCommand(), newMCPCommand(),
 		newInitCommand(), newDoctorCommand(), newUninstallCommand(), newTokenCommand(),
 		newDevCommand(), newBranchHostCommand(), newNodeAgentCommand(),

@@ -13,9 +13,10 @@ import (
 	"github.com/pgland/pgland/internal/base/tomlfile"
 	"github.com/pgland/pgland/internal/control/approval"
 	"github.com/pgland/pgland/internal/interfaces/report"
+	"github.com/pgland/pgland/model"
 )
 
-const policySetDescription = `Change the approval policy. It applies at once to every proposal that has not started to land.
+const policySetDescription = `Change the approval policy and the landing windows. A change applies at once.
 
 The file of --rules replaces all rules, requirements and groups. A rule approves automatically,
 and a requirement asks for more approvers or for one from a group. "*" matches everything:
@@ -36,7 +37,17 @@ and a requirement asks for more approvers or for one from a group. "*" matches e
 
   [[group]]
   name = "ledger-owners"
-  members = ["grace@example.com", "lin@example.com"]`
+  members = ["grace@example.com", "lin@example.com"]
+
+The file of --windows replaces all landing windows:
+
+  [[window]]
+  name = "weeknights"
+  tables = ["public.ledger"]
+  days = ["mon", "tue", "wed", "thu"]
+  start = "22:00"
+  end = "04:00"
+  time_zone = "Europe/Berlin"`
 
 func newPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "policy", Short: "Show and change the approval policy, through DATABASE_URL"}
@@ -51,8 +62,9 @@ func newPolicySetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set", Short: "Change the approval policy", Long: policySetDescription}
 	mode := command.Flags().String("approval", "", "required or off")
 	rulesPath := command.Flags().String("rules", "", "TOML file of the rules, requirements and groups")
+	windowsPath := command.Flags().String("windows", "", "TOML file of the landing windows")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		change, err = buildPolicyChange(*mode, *rulesPath)
+		change, err = buildPolicyChange(*mode, *rulesPath, *windowsPath)
 		return err
 	}
 	command.RunE = connectAndRun(func(command *cobra.Command, connection *pgx.Conn, arguments []string) error {
@@ -64,20 +76,29 @@ func newPolicySetCommand() *cobra.Command {
 	return command
 }
 
-func buildPolicyChange(mode, rulesPath string) (change approval.Change, err error) {
+func buildPolicyChange(mode, rulesPath, windowsPath string) (change approval.Change, err error) {
 	switch {
 	case mode == "required" || mode == "off":
 		change.IsRequired = new(mode == "required")
 	case mode != "":
 		return change, newUsageError("--approval is %q, expected required or off", mode)
-	case rulesPath == "":
-		return change, newUsageError("expected --approval or --rules")
+	case rulesPath == "" && windowsPath == "":
+		return change, newUsageError("expected --approval, --rules or --windows")
 	}
 	if rulesPath != "" {
 		change.Rules = &approval.RuleSet{}
 		if err := tomlfile.Load(rulesPath, change.Rules); err != nil {
 			return change, err
 		}
+	}
+	if windowsPath != "" {
+		var file struct {
+			Windows []model.Window `toml:"window"`
+		}
+		if err := tomlfile.Load(windowsPath, &file); err != nil {
+			return change, err
+		}
+		change.Windows = &file.Windows
 	}
 	return change, change.Validate()
 }
@@ -99,6 +120,7 @@ func printPolicy(command *cobra.Command, connection *pgx.Conn, _ []string) error
 			fmt.Fprintln(output, "Approval is required, unless one of these rules covers the proposal.")
 		}
 		writeRuleSet(output, policy.RuleSet)
+		report.WriteWindows(output, policy.Windows)
 	})
 }
 

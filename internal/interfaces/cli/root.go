@@ -132,6 +132,7 @@ var nonEmptyFlags = map[string]string{
 	"review-hash":     "the hash of the reviewed proposal",
 	"rules":           "the path of a TOML file",
 	"scope":           "at least one scope",
+	"windows":         "the path of a TOML file",
 }
 
 func checkEmptyFlags(command *cobra.Command, _ []string) error {

@@ -28,11 +28,16 @@ func newSubmitCommand() *cobra.Command {
 }
 
 func newRunCommand() *cobra.Command {
-	return setSubmitFunc(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "run FILE",
 		Short: "Rehearse a proposal and, if it passes, land it",
 		Long:  "Rehearse a proposal and, if it passes, land it. FILE - reads standard input.",
-	}, (*client.Client).Run)
+	}
+	times := addLandingTimeFlags(command)
+	return setSubmitFunc(command, func(api *client.Client, ctx context.Context, submission client.Submission, onProgress client.ProgressFunc) (*model.Proposal, error) {
+		submission.LandingTimes = *times
+		return api.Run(ctx, submission, onProgress)
+	})
 }
 
 func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
@@ -59,12 +64,14 @@ func setSubmitFunc(command *cobra.Command, submit submitFunc) *cobra.Command {
 }
 
 func newLandCommand() *cobra.Command {
-	return setClientFunc(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "land ID",
 		Short: "Seal and land a proposal, and wait for its verdict",
 		Long:  "Seal and land a proposal, and wait for its verdict.\nIf the proposal already has a verdict, land reports it, so repeating the command is safe.",
-	}, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
-		proposal, err := api.Land(command.Context(), arguments[0], newProgressPrinter(command.ErrOrStderr()))
+	}
+	times := addLandingTimeFlags(command)
+	return setClientFunc(command, client.DefaultRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
+		proposal, err := api.LandAt(command.Context(), arguments[0], *times, newProgressPrinter(command.ErrOrStderr()))
 		if err != nil {
 			return err
 		}
@@ -82,6 +89,8 @@ func newProgressPrinter(output io.Writer) client.ProgressFunc {
 			fmt.Fprintf(output, "%6.2fs  %s  %s\n", time.Since(startedAt).Seconds(), report.Escape(proposal.ID), progress)
 			if proposal.LandRequested && proposal.NeedsApproval() {
 				fmt.Fprintf(output, "Reviewers run `pgland approve %s`. It lands once it is approved, even if you interrupt this command.\n", report.Escape(proposal.ID))
+			} else if proposal.LandRequested && proposal.Hold != nil {
+				fmt.Fprintln(output, "The request stays in force if you interrupt this command.")
 			}
 		}
 	}

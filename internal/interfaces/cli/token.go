@@ -49,7 +49,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Role, "role", "", "database role of the principal's proposals (default: the only proposal role)")
 	command.Flags().StringVar((*string)(&request.Kind), "kind", string(auth.KindPerson), "person or agent")
 	command.Flags().StringVar(&request.ActsFor, "for", "", "the person for whom an agent acts, who cannot approve its proposals (required with --kind agent)")
-	command.Flags().StringSliceVar(&request.Scopes, "scope", nil, "read, submit, land, cancel, approve, resolve, forget (default: all for a person, the first four for an agent)")
+	command.Flags().StringSliceVar(&request.Scopes, "scope", nil, "read, submit, land, cancel, approve, resolve, forget, freeze, override (default: the first seven for a person, the first four for an agent)")
 	command.Flags().BoolVar(&request.AllowsOIDC, "oidc", false, "also let PRINCIPAL, an email address, sign in to the web page through OIDC")
 	command.Flags().Var((*duration.Duration)(&request.Lifetime), "expires-in", "lifetime of the token, such as 30d; 0s means no expiry")
 	return command

@@ -56,6 +56,12 @@ type waitingProposalInput struct {
 	waitInput
 }
 
+type landInput struct {
+	waitingProposalInput
+	At     time.Time `json:"at,omitzero" jsonschema:"Land no earlier than this RFC 3339 time."`
+	Before time.Time `json:"before,omitzero" jsonschema:"Refuse the proposal if it has not landed by this RFC 3339 time."`
+}
+
 func (s *Server) addProposalTools(protocol *sdk.Server) {
 	addTool(protocol, "submit_proposal", impactAdditive,
 		"Submit a proposal, wait for its rehearsal on a new branch, and return the report. This does not land it.", s.submitProposal)
@@ -65,13 +71,13 @@ func (s *Server) addProposalTools(protocol *sdk.Server) {
 		})
 	addTool(protocol, "land_proposal", impactDestructive,
 		"Request the landing of a proposal on the live database, and wait for the verdict. "+
-			"If it needs approval, this returns at once and it lands when a person approves. Repeating the call is safe.",
-		func(ctx context.Context, input waitingProposalInput) (*proposalReport, error) {
-			proposal, err := s.api.RequestLanding(ctx, input.ID)
+			"If it needs approval or is held by a freeze, a window or at, this returns at once and it lands later. Repeating the call is safe.",
+		func(ctx context.Context, input landInput) (*proposalReport, error) {
+			proposal, err := s.api.RequestLandingAt(ctx, input.ID, model.LandingTimes{At: input.At, Before: input.Before})
 			if err != nil {
 				return nil, err
 			}
-			current, err := s.waitUntil(ctx, proposal, input.waitInput, (*model.Proposal).NeedsApproval)
+			current, err := s.waitUntil(ctx, proposal, input.waitInput, func(current *model.Proposal) bool { return current.NeedsApproval() || current.Hold != nil })
 			return current, markOutcomeUnknown(err, "")
 		})
 	addTool(protocol, "wait_for_proposal", impactNone,

@@ -10,21 +10,23 @@ import (
 
 // proposalReport is a proposal without its file and its history.
 type proposalReport struct {
-	ID            string            `json:"id"`
-	Title         string            `json:"title"`
-	State         model.State       `json:"state"`
-	Strategy      model.Strategy    `json:"strategy,omitempty"`
-	Progress      string            `json:"progress,omitempty"`
-	LandRequested bool              `json:"land_requested"`
-	Approval      *model.Approval   `json:"approval,omitempty"`
-	Refusal       *refusal          `json:"refusal,omitempty"`
-	Paused        bool              `json:"paused,omitempty"`
-	AfterID       string            `json:"after_id,omitempty"`
-	Series        *model.Series     `json:"series,omitempty"`
-	Part          *model.Part       `json:"part,omitempty"`
-	Revision      *model.Revision   `json:"revision,omitempty"`
-	TicketURL     string            `json:"ticket_url,omitempty"`
-	Duplicates    []model.Duplicate `json:"duplicates,omitempty"`
+	ID            string             `json:"id"`
+	Title         string             `json:"title"`
+	State         model.State        `json:"state"`
+	Strategy      model.Strategy     `json:"strategy,omitempty"`
+	Progress      string             `json:"progress,omitempty"`
+	LandRequested bool               `json:"land_requested"`
+	Approval      *model.Approval    `json:"approval,omitempty"`
+	LandingTimes  model.LandingTimes `json:"landing_times,omitzero"`
+	Hold          *model.Hold        `json:"hold,omitempty"`
+	Refusal       *refusal           `json:"refusal,omitempty"`
+	Paused        bool               `json:"paused,omitempty"`
+	AfterID       string             `json:"after_id,omitempty"`
+	Series        *model.Series      `json:"series,omitempty"`
+	Part          *model.Part        `json:"part,omitempty"`
+	Revision      *model.Revision    `json:"revision,omitempty"`
+	TicketURL     string             `json:"ticket_url,omitempty"`
+	Duplicates    []model.Duplicate  `json:"duplicates,omitempty"`
 	// Result is that of the landing if there is one, otherwise of the rehearsal.
 	Result *model.Result `json:"result,omitempty"`
 	// IsTruncated is true if Result lacks entries that the API has.
@@ -53,7 +55,7 @@ func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 		ID: proposal.ID, Title: proposal.Title, State: proposal.State, Strategy: proposal.Strategy, Progress: truncateText(proposal.Progress, maxValueLength),
 		LandRequested: proposal.LandRequested, Approval: proposal.Approval, IsRedacted: proposal.Redacted, NextStep: describeNextStep(proposal),
 		ValuesRemoved: proposal.ValuesRemoved, Paused: proposal.Paused, AfterID: proposal.AfterID, Series: proposal.Series, Part: proposal.Part,
-		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates,
+		Revision: proposal.Revision, TicketURL: proposal.TicketURL, Duplicates: proposal.Duplicates, LandingTimes: proposal.LandingTimes, Hold: proposal.Hold,
 	}
 	var result *model.Result
 	if proposal.Rehearsal != nil {
@@ -129,6 +131,8 @@ func describeNextStep(proposal *model.Proposal) string {
 	case proposal.NeedsApproval():
 		return "Ask " + proposal.Approval.DescribeMissingApprovers() + " to run `pgland approve " + proposal.ID +
 			"`, then call wait_for_proposal. Neither you nor the person for whom you act can approve."
+	case proposal.Hold != nil:
+		return "It lands by itself when the hold ends. Tell the person for whom you act, and do not submit it again."
 	}
 	return "Call wait_for_proposal."
 }

@@ -80,6 +80,7 @@ func writeHeader(output io.Writer, proposal *model.Proposal) {
 	fields = append(fields, listUndoFields(proposal)...)
 	fields = append(fields, listReferenceFields(proposal)...)
 	fields = append(fields, listApprovalFields(proposal)...)
+	fields = append(fields, listHoldFields(proposal)...)
 	if !proposal.State.IsFinal() && !proposal.Deadline.IsZero() {
 		fields = append(fields, []string{"Expires", FormatTime(proposal.Deadline)})
 	}

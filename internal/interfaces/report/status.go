@@ -31,6 +31,10 @@ func WriteStatus(output io.Writer, status *model.Status) {
 		{"Proposals", strings.Join(openCounts, ", ")},
 		{"Effects", fmt.Sprintf("%s pending, %s in_doubt, %s failed", humanize.Comma(effects.Pending), humanize.Comma(effects.InDoubt), humanize.Comma(effects.Failed))},
 	})
+	if status.Freeze != nil {
+		fmt.Fprintln(output, "\nFROZEN "+Escape(DescribeFreeze(status.Freeze)))
+	}
+	WriteWindows(output, status.Windows)
 	WriteSection(output, []string{"STANDBY", "LAG"}, quorum.Standbys, func(standby model.StandbyStatus) []string {
 		return []string{standby.Name, formatBytes(float64(standby.LagBytes))}
 	})

@@ -35,7 +35,7 @@ const (
 var assets embed.FS
 
 // pagePatterns are the paths that assets/main.js renders.
-var pagePatterns = []string{"/{$}", "/proposals/{id}", "/proposals/{id}/rows", "/effects", "/fences", "/audit"}
+var pagePatterns = []string{"/{$}", "/proposals/{id}", "/proposals/{id}/rows", "/effects", "/fences", "/schedule", "/audit"}
 
 type handler struct {
 	config Config

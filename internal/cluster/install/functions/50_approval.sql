@@ -178,25 +178,32 @@ RETURN (predecessor IS NULL OR EXISTS (SELECT FROM pgland.verdicts WHERE proposa
   AND NOT EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = series);
 
 -- Moves a rehearsed proposal to the state sealing if its landing is both
--- requested and allowed. The caller has locked the proposal's row, so of a
+-- requested and allowed now. The caller has locked the proposal's row, so of a
 -- concurrent request and approval, the later one sees the earlier one.
 CREATE OR REPLACE FUNCTION pgland.start_landing(proposal text, landing_timeout interval) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   approval jsonb;
+  checked_version bigint;
+  timing record;
 BEGIN
-  SELECT pgland.get_approval(id) INTO approval FROM pgland.proposals
+  SELECT pgland.get_approval(id), (SELECT policy_version FROM pgland.settings) INTO approval, checked_version FROM pgland.proposals
     WHERE id = proposal AND state = 'rehearsed' AND land_requested_by IS NOT NULL
       AND (coalesce(after_id, series_id) IS NULL OR pgland.is_unblocked(after_id, series_id));
   IF NOT FOUND OR approval ->> 'state' = 'pending' THEN
+    RETURN;
+  END IF;
+  timing := pgland.apply_hold(proposal, false, landing_timeout);
+  IF timing.is_held THEN
     RETURN;
   ELSIF approval ->> 'state' = 'automatic' AND approval ->> 'approved_at' IS NULL THEN
     INSERT INTO pgland.approvals (proposal_id, review_hash, rule_name)
       VALUES (proposal, pgland.get_review_hash(proposal), approval ->> 'rule');
   END IF;
-  -- The wait for a predecessor does not count towards the landing's position in the queue.
+  -- The wait for a predecessor or a hold does not count towards the landing's position in the queue.
   UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1,
-      land_requested_at = CASE WHEN after_id IS NULL THEN land_requested_at ELSE now() END
+      land_requested_at = CASE WHEN after_id IS NULL THEN land_requested_at ELSE now() END,
+      held_since = NULL, recheck_at = timing.changes_at, policy_version = checked_version
     WHERE id = proposal AND state = 'rehearsed';
 END $$;
 

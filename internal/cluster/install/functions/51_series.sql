@@ -10,7 +10,7 @@ BEGIN
     SELECT p.id, p.after_id, v.state AS predecessor_state FROM pgland.proposals p LEFT JOIN pgland.verdicts v ON v.proposal_id = p.after_id AND v.confirmed
     WHERE coalesce(p.after_id, p.series_id) IS NOT NULL AND p.state IN ('queued', 'rehearsing', 'rehearsed')
       AND CASE WHEN v.state = 'refused' THEN true
-               WHEN p.state = 'rehearsed' AND p.land_requested_by IS NOT NULL AND pgland.is_unblocked(p.after_id, p.series_id)
+               WHEN p.state = 'rehearsed' AND p.land_requested_by IS NOT NULL AND p.held_since IS NULL AND pgland.is_unblocked(p.after_id, p.series_id)
                THEN pgland.get_approval(p.id) ->> 'state' <> 'pending' END
     FOR NO KEY UPDATE OF p SKIP LOCKED
   LOOP

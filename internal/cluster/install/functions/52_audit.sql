@@ -33,6 +33,20 @@ BEGIN
   WHEN 'landing_requested' THEN
     actor := NEW.land_requested_by;
     proposal := NEW.id;
+  WHEN 'landing_scheduled' THEN
+    actor := NEW.land_times_set_by;
+    proposal := NEW.id;
+    details := jsonb_build_object('at', NEW.land_at, 'before', NEW.land_before);
+  WHEN 'landing_suspended' THEN
+    actor := NULL;
+    proposal := NEW.id;
+  WHEN 'frozen', 'unfrozen' THEN
+    actor := coalesce(NEW.principal, OLD.principal);
+    details := jsonb_build_object('freeze_id', coalesce(NEW.id, OLD.id), 'reason', coalesce(NEW.reason, OLD.reason));
+  WHEN 'overridden' THEN
+    actor := NEW.principal;
+    proposal := NEW.proposal_id;
+    details := jsonb_build_object('freeze_id', nullif(NEW.freeze_id, ''), 'reason', NEW.reason);
   WHEN 'approved' THEN
     actor := NEW.approver;
     proposal := NEW.proposal_id;
@@ -62,9 +76,9 @@ BEGIN
       'token_id', NEW.id, 'principal', NEW.principal, 'kind', NEW.kind, 'role', NEW.role_name, 'scopes', NEW.scopes, 'acts_for', NEW.acts_for);
   WHEN 'policy_changed' THEN
     details := jsonb_build_object('approval_required', coalesce(NEW.is_required, true));
-  WHEN 'rule_saved', 'requirement_saved', 'group_saved' THEN
+  WHEN 'rule_saved', 'requirement_saved', 'group_saved', 'window_saved' THEN
     details := to_jsonb(NEW) - 'table_oids';
-  WHEN 'rule_removed', 'requirement_removed', 'group_removed' THEN
+  WHEN 'rule_removed', 'requirement_removed', 'group_removed', 'window_removed' THEN
     details := jsonb_build_object('name', OLD.name);
   WHEN 'declaration_saved', 'declaration_expired', 'declaration_removed' THEN
     details := jsonb_build_object('kind', coalesce(NEW.kind, OLD.kind), 'object', coalesce(NEW.object_name, OLD.object_name));
@@ -87,6 +101,20 @@ CREATE TRIGGER audit_insert_with_request AFTER INSERT ON pgland.proposals FOR EA
   WHEN (NEW.land_requested_by IS NOT NULL AND NEW.series_id IS NULL) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
 CREATE TRIGGER audit_request AFTER UPDATE OF land_requested_by ON pgland.proposals FOR EACH ROW
   WHEN (OLD.land_requested_by IS DISTINCT FROM NEW.land_requested_by) EXECUTE FUNCTION pgland.append_audit_event('landing_requested');
+CREATE TRIGGER audit_schedule AFTER UPDATE OF land_times_set_by ON pgland.proposals FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('landing_scheduled');
+CREATE TRIGGER audit_suspension AFTER UPDATE OF lease_token ON pgland.proposals FOR EACH ROW
+  WHEN (OLD.state IN ('sealing', 'landing') AND NEW.state = 'rehearsed') EXECUTE FUNCTION pgland.append_audit_event('landing_suspended');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE OF id ON pgland.freezes FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('frozen');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.freezes FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('unfrozen');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.overrides FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('overridden');
+CREATE TRIGGER audit_change AFTER INSERT OR UPDATE ON pgland.landing_windows FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('window_saved');
+CREATE TRIGGER audit_delete AFTER DELETE ON pgland.landing_windows FOR EACH ROW
+  EXECUTE FUNCTION pgland.append_audit_event('window_removed');
 CREATE TRIGGER audit_revision AFTER UPDATE OF change_key ON pgland.proposals FOR EACH ROW
   EXECUTE FUNCTION pgland.append_audit_event('revision_added');
 CREATE TRIGGER audit_removal AFTER UPDATE OF forgotten_by ON pgland.proposals FOR EACH ROW

@@ -4,10 +4,11 @@ import { callAPI } from "./api.js";
 import { describeDelay, describeRefusalScope } from "./dependencies.js";
 import { confirmAction, element } from "./dom.js";
 import { formatName, hasVerdict, needsApproval } from "./format.js";
+import { createReasonField, createTimeFields } from "./holds.js";
 import { hasStoredRows, summarizeResult } from "./result.js";
 
 // actionScopes has the actions whose scope has another name.
-const actionScopes = { reject: "approve", pause: "cancel", resume: "land", undo: "submit" };
+const actionScopes = { reject: "approve", pause: "cancel", resume: "land", reschedule: "land", undo: "submit" };
 
 // undoRequests has the submission for each proposal, so that a repeated one creates no second proposal.
 const undoRequests = new Map();
@@ -23,6 +24,14 @@ async function submitUndo(id) {
   location.assign(`/proposals/${submitted.id}`);
 }
 
+function createRejectionField() {
+  const input = element("textarea", { id: "reason", "aria-label": "Reason", placeholder: "Reason", maxlength: 1000 });
+  return { input, getQuery: () => ({ reason: input.value }) };
+}
+
+// fieldConstructors has the actions whose dialog has inputs.
+const fieldConstructors = { reject: createRejectionField, override: createReasonField, land: createTimeFields, reschedule: createTimeFields };
+
 // refusalReasons has the reason with which each action refuses a proposal.
 const refusalReasons = { cancel: "cancelled", reject: "rejected" };
 
@@ -33,7 +42,7 @@ async function runAction(id, name, query) {
   if (name === "reject" && !query.reason.trim()) {
     throw new Error("Enter a reason for the author.");
   }
-  const { state, reason } = await callAPI("POST", `/v1/proposals/${id}/${name}`, query);
+  const { state, reason } = await callAPI("POST", `/v1/proposals/${id}/${name === "reschedule" ? "land" : name}`, query);
   if (name === "forget") {
     location.reload(); // The long poll has ended with the verdict.
   } else if (refusalReasons[name] && state === "landed") {
@@ -50,8 +59,8 @@ export function createActions(proposal, identity) {
   // The long poll shows the result of an action.
   const createButton = (name, label, tone, dialog, query) => {
     const openDialog = () => {
-      const input = name === "reject" && element("textarea", { id: "reason", "aria-label": "Reason", placeholder: "Reason", maxlength: 1000 });
-      confirmAction({ ...dialog, label, tone, input, action: () => runAction(proposal.id, name, input ? { reason: input.value } : query) });
+      const { input, getQuery } = fieldConstructors[name]?.() ?? {};
+      confirmAction({ ...dialog, label, tone, input, action: () => runAction(proposal.id, name, { ...query, ...getQuery?.() }) });
     };
     // The query is an attribute too, so that replaceContent never keeps an outdated listener.
     return identity.scopes.includes(actionScopes[name] ?? name) &&
@@ -82,6 +91,12 @@ export function createActions(proposal, identity) {
       ? createButton("resume", "Resume", "plain", { title: "Resume this landing?", text: "It continues where it stopped." })
       : ["shadow", "series"].includes(proposal.strategy) && proposal.land_requested &&
         createButton("pause", "Pause", "plain", { title: "Pause this landing?", text: "A part or a swap that has begun can still commit. The proposal's deadline keeps running." }),
+    proposal.hold && proposal.hold.cause !== "time" && !proposal.part && createButton("override", "Override", "danger", {
+      title: "Exempt this proposal from the landing windows and the current freeze?", text: `${summary} It still needs its approvals and its landing request.`,
+    }, { freeze_id: proposal.hold.freeze?.id }),
+    proposal.land_requested && (proposal.hold || isPending) && !proposal.part && createButton("reschedule", "Change times", "plain", {
+      title: "Change the times of this landing?", text: "An empty field keeps its time.",
+    }),
     !proposal.land_requested && createButton("land", isPending || !proposal.rehearsal ? "Request landing" : "Land", isPending ? "plain" : "primary", {
       title: "Land this proposal?",
       text: delay ? `${summary} ${delay}` : `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,

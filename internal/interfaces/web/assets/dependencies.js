@@ -3,6 +3,7 @@
 import { callAPI } from "./api.js";
 import { createProposalLink, element } from "./dom.js";
 import { createStateBadge, formatQuantity, getTitle, hasVerdict } from "./format.js";
+import { describeHold } from "./holds.js";
 
 // loadPredecessor returns the proposal that must land before the open proposal, unless it has landed.
 export async function loadPredecessor(proposal) {
@@ -14,8 +15,8 @@ export async function loadPredecessor(proposal) {
 }
 
 // describeDelay says what keeps a proposal from landing once it is requested and approved, or returns undefined.
-export function describeDelay({ paused, predecessor }) {
-  const conditions = [paused && "it is resumed", predecessor && `"${getTitle(predecessor)}" has landed`].filter(Boolean);
+export function describeDelay({ paused, predecessor, hold }) {
+  const conditions = [paused && "it is resumed", predecessor && `"${getTitle(predecessor)}" has landed`, hold && describeHold(hold)].filter(Boolean);
   return conditions.length > 0 ? `It ${paused ? "is paused, and " : ""}lands only after ${conditions.join(" and ")}.` : undefined;
 }
 

@@ -60,6 +60,9 @@ export function createStateBadge(proposal) {
   if (proposal.paused && !needsApproval(proposal)) {
     return createBadge("warning", "paused");
   }
+  if (proposal.hold && proposal.land_requested && !needsApproval(proposal)) {
+    return createBadge("warning", proposal.hold.freeze ? "frozen" : "scheduled");
+  }
   switch (proposal.state) {
     case "landed":
       return createBadge("success", "landed");

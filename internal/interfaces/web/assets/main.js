@@ -6,6 +6,7 @@ import { showAudit } from "./audit.js";
 import { createBadge, element, replaceContent } from "./dom.js";
 import { showEffects } from "./effects.js";
 import { showFences } from "./fences.js";
+import { createFreezeBanner, showSchedule } from "./holds.js";
 import { showProposal } from "./proposal.js";
 import { showQueue } from "./queue.js";
 import { showRows } from "./rows.js";
@@ -17,6 +18,7 @@ const pages = [
   { path: "/", name: "Queue", show: showQueue },
   { path: "/effects", name: "Effects", show: showEffects },
   { path: "/fences", name: "Fences", show: showFences },
+  { path: "/schedule", name: "Schedule", show: showSchedule },
   { path: "/audit", name: "Audit", show: showAudit },
 ];
 const content = document.getElementById("content");
@@ -38,7 +40,7 @@ function showIdentity(identity) {
 async function refreshStatus() {
   const status = await callAPI("GET", "/v1/status");
   showNavigation(status.effects.in_doubt + status.effects.failed);
-  replaceContent(document.getElementById("problems"), status.problems.map((problem) =>
+  replaceContent(document.getElementById("problems"), createFreezeBanner(status.freeze), status.problems.map((problem) =>
     element("p.banner.warning.problem", problem.split("`").map((part, index) => (index % 2 ? element("code", part) : part)))));
 }
 

@@ -6,6 +6,7 @@ import { createDependenciesBanner, describeDelay, loadPredecessor } from "./depe
 import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
 import { createStateBadge, createTime, describeApproval, formatDuration, formatHint, formatKeys, formatName, formatQuantity, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
+import { listHoldFacts } from "./holds.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createDuplicatesBanner, listReferenceFacts, loadDiffCard } from "./revisions.js";
 import { createSeriesBanner, createSeriesCard, describeRefusedWrites, describeSeriesProgress } from "./series.js";
@@ -56,6 +57,9 @@ function createOutcome(proposal, identity, events) {
   if (proposal.state === "rehearsed") {
     return createBanner("active", "Waiting. Nothing is written yet.", describeDelay(proposal) ?? proposal.progress);
   }
+  if (proposal.hold) {
+    return createBanner("warning", "Waiting.", describeSeriesProgress(proposal), proposal.progress);
+  }
   return createBanner("active.running", `In progress: ${proposal.state}`, describeSeriesProgress(proposal), proposal.progress);
 }
 
@@ -82,6 +86,7 @@ function createFactsCard(proposal) {
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
     ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
     ...listReferenceFacts(proposal),
+    ...listHoldFacts(proposal),
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
     ["Undoes", proposal.reverts_id && createProposalLink(proposal.reverts_id)],
     ["Undone by", proposal.reverted_by_id && createProposalLink(proposal.reverted_by_id)],
@@ -104,8 +109,8 @@ function pollDeliveries(container, id, identity) {
 }
 
 // getRenderKey includes what can change without a new version of the proposal.
-function getRenderKey({ version, state, progress, approval, predecessor, successor_ids: successorIDs, duplicates }) {
-  return JSON.stringify([version, state, progress, approval, predecessor?.version, successorIDs, duplicates]);
+function getRenderKey({ version, state, progress, approval, hold, predecessor, successor_ids: successorIDs, duplicates }) {
+  return JSON.stringify([version, state, progress, approval, hold, predecessor?.version, successorIDs, duplicates]);
 }
 
 export async function showProposal(content, identity) {

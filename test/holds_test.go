@@ -1,0 +1,145 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/model"
+)
+
+// setWindow gives table a daily window of two hours, which opens at offset from now.
+func (h *harness) setWindow(table string, offset time.Duration) {
+	h.t.Helper()
+	opensAt := time.Now().Add(offset).UTC()
+	h.runAs("", 0, "policy", "set", "--windows", h.writeFile(fmt.Sprintf(`[[window]]
+		name = "nightly"
+		tables = [%q]
+		days = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+		start = %q
+		end = %q
+		time_zone = "UTC"`, table, opensAt.Format("15:04"), opensAt.Add(2*time.Hour).Format("15:04"))))
+}
+
+func (h *harness) waitUntilAllAreHeld() {
+	h.t.Helper()
+	h.waitForSQL(`SELECT NOT EXISTS (SELECT FROM pgland.proposals WHERE state NOT IN ('landed', 'refused') AND (state <> 'rehearsed' OR held_since IS NULL))`)
+}
+
+func TestNothingCommitsAfterAFreezeAmidLandingsAndAcrossAFailover(t *testing.T) {
+	t.Parallel()
+	const (
+		roundCount    = 3
+		proposalCount = 6
+		creditedSQL   = "SELECT sum(balance) - 1000 FROM accounts"
+	)
+	h := newHarness(t)
+	for round := range roundCount {
+		var ids []string
+		for index := range proposalCount {
+			ids = append(ids, h.submitAs(h.GetToken(), client.Submission{Source: fmt.Sprintf("UPDATE accounts SET balance = balance + 1 WHERE id = %d", 1+index%2)}))
+		}
+		var requests errgroup.Group
+		for _, id := range ids {
+			requests.Go(func() error {
+				_, err := h.api.RequestLanding(h.ctx, id)
+				return err
+			})
+		}
+		h.waitForSQL(`SELECT count(*) >= $2 FROM pgland.proposals WHERE id = ANY ($1) AND state = 'landed'`, ids, round)
+		_, err := h.api.Freeze(h.ctx, "incident")
+		require.NoError(t, err)
+		credited := h.queryInteger(creditedSQL)
+		require.NoError(t, requests.Wait())
+		h.waitUntilAllAreHeld()
+		require.Equal(t, credited, h.queryInteger(creditedSQL))
+		require.Contains(t, h.runAs(h.GetToken(), 0, "unfreeze", "--reason", "resolved"), "Ended the freeze")
+		for _, id := range ids {
+			h.landWithReason(id, "")
+		}
+		require.EqualValues(t, (round+1)*proposalCount, h.queryInteger(creditedSQL))
+	}
+
+	held := h.submitAs(h.GetToken(), client.Submission{Source: creditSource})
+	holder := h.lockRows("accounts WHERE id = 1")
+	_, err := h.api.RequestLanding(h.ctx, held)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT lease_owner IS NOT NULL FROM pgland.proposals WHERE id = $1", held)
+	h.runAs(h.GetToken(), 0, "freeze", "--reason", "quarter end")
+	require.NoError(t, holder.Rollback(h.ctx))
+	h.killPrimaryAndFailOver()
+
+	require.Regexp(t, "FROZEN by .*: quarter end", h.runAs(h.GetToken(), 0, "status"))
+	urgent := h.submitAs(h.GetToken(), client.Submission{Source: "UPDATE accounts SET balance = balance + 100 WHERE id = 1", Land: true})
+	h.waitUntilAllAreHeld()
+	require.Contains(t, h.runAs(h.createToken("ada"), 1, "override", urgent, "--reason", "urgent"), `needs the scope "override"`)
+	h.runAs(h.GetToken(), 0, "override", urgent, "--reason", "urgent")
+	h.landWithReason(urgent, "")
+	require.Regexp(t, "^waiting for the end of the freeze by .*: quarter end$", h.getProgress(held))
+	require.EqualValues(t, roundCount*proposalCount+100, h.queryInteger(creditedSQL))
+	require.Empty(t, h.listDeliveries())
+	h.runAs(h.GetToken(), 0, "unfreeze", "--reason", "closed")
+	h.landWithReason(held, "")
+}
+
+func TestLandingKeepsItsRequestedTimesAcrossAFailover(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	late := h.submitAs(h.GetToken(), client.Submission{Source: creditSource, Land: true, LandingTimes: model.LandingTimes{At: time.Now().Add(time.Hour)}})
+	h.killPrimaryAndFailOver()
+	h.waitForProgress(late, "^waiting for its requested time")
+	require.Contains(t, h.runAs(h.GetToken(), 2, "land", late, "--at", "2027-01-31 22:00"), "expected a time with its offset")
+	require.Contains(t, h.runAs(h.GetToken(), 0, "land", late, "--at", "2s"), "LANDED")
+	landed := h.landWithReason(late, "")
+	require.False(t, landed.Verdict.ExecutedAt.Before(landed.LandingTimes.At))
+
+	h.setWindow("accounts", time.Hour)
+	require.Contains(t, h.runAs(h.GetToken(), 3, "run", h.writeFile(creditSource), "--before", "2s"), "had not landed by the time")
+	require.EqualValues(t, 1005, h.queryInteger("SELECT sum(balance) FROM accounts"))
+}
+
+func TestSeriesStopsAtTheEndOfItsWindowAndContinuesInTheNext(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createWallets()
+	id := h.submitAs(h.GetToken(), client.Submission{Source: pointSource})
+	holder := h.lockRows("wallets WHERE id = 1999")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForProgress(id, "^the parts for")
+	h.setWindow("wallets", time.Hour)
+	require.NoError(t, holder.Rollback(h.ctx))
+	h.waitForSQL(`SELECT count(held_since) = 2 FROM pgland.proposals WHERE $1 IN (id, series_id)`, id)
+	h.waitForProgress(id, `^waiting for a landing window \(nightly\), until .*; the parts for`)
+	require.Zero(t, h.queryInteger("SELECT points FROM wallets WHERE id = 1999"))
+
+	h.setWindow("wallets", -time.Hour)
+	h.landWithReason(id, "")
+	require.EqualValues(t, seriesRowCount, h.queryInteger("SELECT count(*) FROM wallets WHERE points = 1"))
+}
+
+func TestShadowSwapWaitsForTheNextWindowAndUsesItsTime(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, alwaysShadow)
+	h.execute(walletsSQL + "; ALTER TABLE wallets ADD credited_at timestamptz")
+	require.NoError(t, h.Install(h.ctx))
+	id := h.submitAs(h.GetToken(), client.Submission{Source: "UPDATE wallets SET points = points + 1, credited_at = now()"})
+	h.restartServer("shadow_after_staging=stop")
+	_, _ = h.api.RequestLanding(h.ctx, id) // The server can stop before it answers.
+	h.waitForFailpoint()
+	h.setWindow("wallets", time.Hour)
+	require.NoError(t, h.Servers[0].Resume())
+	h.waitUntilAllAreHeld()
+	h.waitForShadowCleanup()
+	require.Zero(t, h.queryInteger("SELECT sum(points) FROM wallets"))
+
+	h.restartServer()
+	openedAt := time.Now()
+	h.setWindow("wallets", -time.Hour)
+	require.Equal(t, model.StrategyShadow, h.landWithReason(id, "").Strategy)
+	require.EqualValues(t, walletCount, h.queryInteger("SELECT count(*) FROM wallets WHERE points = 1 AND credited_at >= $1", openedAt))
+}
