@@ -132,6 +132,8 @@ type ListOptions struct {
 	SeriesID string
 	// ChangeKey selects the revisions of a change.
 	ChangeKey string
+	// NeedsApproval selects the proposals that need a person's approval.
+	NeedsApproval bool
 	// Limit is the page size. Zero means the server's default.
 	Limit int
 	// Cursor is the NextCursor of the previous page.
@@ -146,6 +148,9 @@ func (c *Client) ListProposals(ctx context.Context, options ListOptions) (*model
 	query.Set("table", options.Table)
 	query.Set("series", options.SeriesID)
 	query.Set("change", options.ChangeKey)
+	if options.NeedsApproval {
+		query.Set("needs_approval", "true")
+	}
 	query.Set("cursor", options.Cursor)
 	// A server of an earlier release rejects a parameter that it does not know, even an empty one.
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })

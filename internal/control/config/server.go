@@ -90,12 +90,22 @@ func (s *Server) applyEnvironment() {
 	s.DatabaseURL = databaseurl.ApplyEnvironment(s.DatabaseURL)
 	s.Web.OIDCClientSecret = cmp.Or(os.Getenv("PGLAND_OIDC_CLIENT_SECRET"), s.Web.OIDCClientSecret)
 	for name, destination := range s.Effects.Destinations {
-		prefix := "PGLAND_DESTINATION_" + strings.NewReplacer("-", "_", ".", "_").Replace(strings.ToUpper(name))
+		prefix := "PGLAND_DESTINATION_" + formatVariableName(name)
 		destination.URL = cmp.Or(os.Getenv(prefix+"_URL"), destination.URL)
 		destination.Secret = cmp.Or(os.Getenv(prefix+"_SECRET"), destination.Secret)
 		destination.Password = cmp.Or(os.Getenv(prefix+"_PASSWORD"), destination.Password)
 		s.Effects.Destinations[name] = destination
 	}
+	for name, channel := range s.Effects.Channels {
+		prefix := "PGLAND_NOTIFICATIONS_" + formatVariableName(name)
+		channel.URL = cmp.Or(os.Getenv(prefix+"_URL"), channel.URL)
+		channel.Secret = cmp.Or(os.Getenv(prefix+"_SECRET"), channel.Secret)
+		s.Effects.Channels[name] = channel
+	}
+}
+
+func formatVariableName(name string) string {
+	return strings.NewReplacer("-", "_", ".", "_").Replace(strings.ToUpper(name))
 }
 
 // Validate returns one error for each invalid section.

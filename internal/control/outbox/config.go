@@ -44,6 +44,10 @@ const (
 type Config struct {
 	// Destinations is keyed by the name that proposals use.
 	Destinations map[string]Destination `toml:"destinations,omitempty"`
+	// Channels receive notifications.
+	Channels map[string]Channel `toml:"notifications,omitempty"`
+	// PublicURL is the page's origin for the links in notifications, or empty.
+	PublicURL string `toml:"-"`
 	// MaxRetryDelay limits the delay between two attempts for one effect, which
 	// doubles from 250 ms. Zero selects DefaultMaxRetryDelay.
 	MaxRetryDelay duration.Duration `toml:"max_retry_delay,omitempty"`
@@ -76,6 +80,9 @@ type Destination struct {
 	// Username and Password enable AUTH PLAIN.
 	Username string `toml:"username,omitempty"`
 	Password string `toml:"password,omitempty"`
+
+	// isUnsigned is true for a webhook that needs no Secret.
+	isUnsigned bool
 }
 
 // DefaultConfig returns a Config without destinations.
@@ -94,8 +101,16 @@ func (c Config) Validate() error {
 		if name != strings.ToLower(name) { // Directives are folded to lower case, so no proposal could name it.
 			problems = append(problems, fmt.Errorf("destination %q must have a lower-case name", name))
 		}
+		if strings.HasPrefix(name, channelPrefix) {
+			problems = append(problems, fmt.Errorf("destination %q must not start with %q", name, channelPrefix))
+		}
 		if _, err := newSender(c.Destinations[name]); err != nil {
 			problems = append(problems, fmt.Errorf("destination %q: %w", name, err))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Channels)) {
+		if err := c.Channels[name].validate(); err != nil {
+			problems = append(problems, fmt.Errorf("notifications %q: %w", name, err))
 		}
 	}
 	return errors.Join(problems...)

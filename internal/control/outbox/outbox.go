@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type Outbox struct {
 	metrics         *metrics
 	process         *senderProcess
 	dispatchers     []*dispatcher
+	channels        map[string]Channel
+	publicURL       string
 	submissionSlots chan struct{}
 	maxRetryDelay   time.Duration
 	pollInterval    time.Duration
@@ -47,7 +50,7 @@ func New(pool *primary.Pool, config Config, logger *slog.Logger, registerer prom
 		return nil, err
 	}
 	outbox := &Outbox{
-		pool: pool, logger: logger, process: process, metrics: newMetrics(registerer),
+		pool: pool, logger: logger, process: process, metrics: newMetrics(registerer), channels: config.Channels, publicURL: config.PublicURL,
 		submissionSlots: make(chan struct{}, maxConcurrentSubmissions),
 		maxRetryDelay:   cmp.Or(config.MaxRetryDelay.Duration(), DefaultMaxRetryDelay),
 		pollInterval:    defaultPollInterval,
@@ -56,7 +59,12 @@ func New(pool *primary.Pool, config Config, logger *slog.Logger, registerer prom
 	if failpoint.IsEnabled("defect_early_effect") {
 		outbox.pollInterval = time.Millisecond // to see effects between commit and confirmation
 	}
-	for name, destination := range config.Destinations {
+	destinations := map[string]Destination{}
+	maps.Copy(destinations, config.Destinations)
+	for name, channel := range config.Channels {
+		destinations[channelPrefix+name] = channel.getDestination()
+	}
+	for name, destination := range destinations {
 		destination = destination.applyDefaults()
 		sender, err := newSender(destination)
 		if err != nil {
@@ -79,6 +87,7 @@ func (o *Outbox) Run(ctx context.Context) error {
 		goroutines.Go(func() { dispatcher.dispatchEffects(ctx) })
 	}
 	goroutines.Go(func() { o.releasePeriodically(ctx) })
+	goroutines.Go(func() { o.relayPeriodically(ctx) })
 	o.reportBacklog(ctx)
 	goroutines.Wait()
 	return nil

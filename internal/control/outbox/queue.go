@@ -50,8 +50,8 @@ SELECT set_config('synchronous_commit', 'off', true), set_config('transaction_ti
        set_config('enable_mergejoin', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true)`
 
 // isConfirmedCondition holds for a row e of pgland.effects whose proposal is
-// durably landed.
-const isConfirmedCondition = `(SELECT v.confirmed AND v.state = 'landed' FROM pgland.verdicts v WHERE v.proposal_id = e.proposal_id)`
+// durably landed, and for a notification.
+const isConfirmedCondition = `coalesce((SELECT v.confirmed AND v.state = 'landed' FROM pgland.verdicts v WHERE v.proposal_id = e.proposal_id), e.proposal_id = '')`
 
 // Each due effect is in one of three ranges. Their queries take the condition for a
 // released row e, and a limit.

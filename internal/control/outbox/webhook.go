@@ -27,7 +27,8 @@ const (
 )
 
 type webhookSender struct {
-	url    string
+	url string
+	// signer is nil if requests are not signed.
 	signer *standardwebhooks.Webhook
 	client *http.Client
 }
@@ -43,7 +44,9 @@ func newWebhookSender(destination Destination, tlsConfig *tls.Config) (sender, e
 		return nil, errors.New("url must be an absolute http or https URL")
 	}
 	signer, err := standardwebhooks.NewWebhook(destination.Secret)
-	if err != nil {
+	if destination.isUnsigned {
+		signer = nil
+	} else if err != nil {
 		return nil, errors.New(`secret must be "whsec_" followed by base64, such as the output of "openssl rand -base64 32"`)
 	}
 	return &webhookSender{url: destination.URL, signer: signer, client: &http.Client{
@@ -86,11 +89,6 @@ func (s *webhookSender) sendEffect(ctx context.Context, effect model.Effect, _ f
 }
 
 func (s *webhookSender) buildRequest(ctx context.Context, effect model.Effect) (*http.Request, error) {
-	messageID, now := computeMessageID(effect), time.Now()
-	signature, err := s.signer.Sign(messageID, now, effect.Payload)
-	if err != nil {
-		return nil, err
-	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(effect.Payload))
 	if err != nil {
 		return nil, err
@@ -98,6 +96,14 @@ func (s *webhookSender) buildRequest(ctx context.Context, effect model.Effect) (
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "pgland")
 	request.Header.Set("Idempotency-Key", effect.IdempotencyKey)
+	if s.signer == nil {
+		return request, nil
+	}
+	messageID, now := computeMessageID(effect), time.Now()
+	signature, err := s.signer.Sign(messageID, now, effect.Payload)
+	if err != nil {
+		return nil, err
+	}
 	request.Header.Set(standardwebhooks.HeaderWebhookID, messageID)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)

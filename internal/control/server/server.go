@@ -101,7 +101,9 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) runServices(ctx context.Context, pool *primary.Pool) error {
 	registerMajorityGauge(ctx, s.registry, pool)
 	proposals := store.New(pool, s.logger)
+	registerApprovalGauge(ctx, s.registry, proposals)
 	outboxConfig := s.config.Effects
+	outboxConfig.PublicURL = s.config.Web.PublicURL
 	outboxConfig.StateDirectory = s.config.StateDirectory
 	effects, err := outbox.New(pool, outboxConfig, s.logger, s.registry)
 	if err != nil {

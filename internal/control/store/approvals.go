@@ -65,6 +65,15 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	return model.Proposal{}, ErrNotApprovable
 }
 
+// needsApprovalCondition is that of model.Proposal.NeedsApproval, for the proposal p.
+const needsApprovalCondition = `p.state = 'rehearsed' AND CASE WHEN p.series_id IS NULL THEN pgland.get_approval(p.id) ->> 'state' = 'pending' END`
+
+// CountPendingApprovals counts the proposals that need a person's approval.
+func (s *Store) CountPendingApprovals(ctx context.Context) (count int64, err error) {
+	err = s.pool.QueryRow(ctx, `SELECT count(*) FROM pgland.proposals p WHERE `+needsApprovalCondition).Scan(&count)
+	return count, err
+}
+
 // checkApprover returns ErrSelfApproval if approver is the submitter or the person for whom that acts, ignoring case and Unicode
 // normalization. The database's lower() folds only ASCII in the locale C.
 func (s *Store) checkApprover(ctx context.Context, id, approver string) error {

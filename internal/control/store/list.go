@@ -28,6 +28,8 @@ type ProposalFilter struct {
 	SeriesID string
 	// ChangeKey selects the revisions of one change.
 	ChangeKey string
+	// NeedsApproval selects the proposals that need a person's approval.
+	NeedsApproval bool
 	// IsByVerdict lists only finished proposals, in the order of their verdicts.
 	IsByVerdict bool
 	Cursor      string
@@ -35,7 +37,9 @@ type ProposalFilter struct {
 }
 
 // listCondition selects the parts of series $4, or else the proposals that are no parts, and the revisions of change $5.
-const listCondition = `CASE $4::text WHEN '' THEN series_id IS NULL ELSE series_id = $4 END AND ($5 = '' OR change_key = $5)`
+// If $6 is true, p must need an approval.
+const listCondition = `CASE $4::text WHEN '' THEN series_id IS NULL ELSE series_id = $4 END AND ($5 = '' OR change_key = $5)
+	AND (NOT $6 OR ` + needsApprovalCondition + `)`
 
 const allStates = `'{queued, rehearsing, rehearsed, sealing, landing, landed, refused}'::text[]`
 
@@ -45,7 +49,7 @@ const (
 	bySubmissionQuery = `
 		SELECT p.*, sequence_number AS position
 		FROM (SELECT DISTINCT unnest(coalesce(nullif($1::text[], '{}'), ` + allStates + `))) s (state),
-		  LATERAL (SELECT * FROM pgland.proposals WHERE state = s.state AND sequence_number < $2 AND ` + listCondition + `
+		  LATERAL (SELECT * FROM pgland.proposals p WHERE state = s.state AND sequence_number < $2 AND ` + listCondition + `
 		           ORDER BY sequence_number DESC LIMIT $3) p
 		ORDER BY sequence_number DESC LIMIT $3`
 	byVerdictQuery = `
@@ -63,6 +67,12 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		if before, err = strconv.ParseInt(filter.Cursor, 10, 64); err != nil || before < 0 {
 			return model.ProposalPage{}, ErrInvalidCursor
 		}
+	}
+	if filter.NeedsApproval {
+		if filter.IsByVerdict || len(filter.States) > 0 && !slices.Contains(filter.States, model.StateRehearsed) {
+			return model.ProposalPage{Proposals: []model.Proposal{}}, nil
+		}
+		filter.States = []model.State{model.StateRehearsed}
 	}
 	find := s.listProposalRows
 	if filter.Title != "" || filter.Submitter != "" || filter.Table != "" {
@@ -93,13 +103,13 @@ func (s *Store) listProposalRows(ctx context.Context, filter ProposalFilter, bef
 	return s.queryProposalRows(ctx, bySubmissionQuery, filter, before)
 }
 
-// queryProposalRows returns the summaries of the proposals of source. Its parameters from $6 on are arguments.
+// queryProposalRows returns the summaries of the proposals of source. Its parameters from $7 on are arguments.
 func (s *Store) queryProposalRows(ctx context.Context, source string, filter ProposalFilter, before int64, arguments ...any) ([]proposalRow, error) {
 	cipher, err := s.pool.GetCipher(ctx)
 	if err != nil {
 		return nil, err
 	}
-	arguments = append([]any{pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit + 1, filter.SeriesID, filter.ChangeKey}, arguments...)
+	arguments = append([]any{pgx.QueryExecModeCacheDescribe, filter.States, before, filter.Limit + 1, filter.SeriesID, filter.ChangeKey, filter.NeedsApproval}, arguments...)
 	rows, _ := s.pool.Query(ctx, `SELECT `+summaryColumns+`, p.position FROM (`+source+`) p`+summaryJoins+`ORDER BY p.position DESC`, arguments...)
 	return pgx.CollectRows(rows, func(source pgx.CollectableRow) (row proposalRow, err error) {
 		err = row.scanProposal(cipher, source, &row.position)

@@ -56,17 +56,17 @@ const (
 		    CASE WHEN $2 THEN coalesce(last, 0x7fffffffffffffff) ELSE (block_number + 1) * ` + searchBlockSize + ` END AS last) bounds
 		WHERE is_match IS NOT FALSE AND bounds.first < $1 ORDER BY 2 DESC`
 
-	// blockSearchQuery is like bySubmissionQuery, or like byVerdictQuery if $7 is true, for the blocks $6.
-	// $11 is $8 in lower case, because a database with the locale C converts only ASCII letters.
+	// blockSearchQuery is like bySubmissionQuery, or like byVerdictQuery if $8 is true, for the blocks $7.
+	// $12 is $9 in lower case, because a database with the locale C converts only ASCII letters.
 	blockSearchQuery = `
 		SELECT * FROM (
-		  SELECT p.*, CASE WHEN $7 THEN (SELECT (extract(epoch FROM decided_at) * 1e6)::bigint FROM pgland.verdicts WHERE proposal_id = id AND confirmed)
+		  SELECT p.*, CASE WHEN $8 THEN (SELECT (extract(epoch FROM decided_at) * 1e6)::bigint FROM pgland.verdicts WHERE proposal_id = id AND confirmed)
 		                   ELSE sequence_number END AS position
-		  FROM unnest($6::bigint[]) block_number, ` + blockProposalsSQL + `
+		  FROM unnest($7::bigint[]) block_number, ` + blockProposalsSQL + `
 		  WHERE (coalesce($1::text[], '{}') = '{}' OR state = ANY ($1)) AND ` + listCondition + `
-		    AND ($8 = '' OR id = $8 OR strpos(lower(title), lower($8)) > 0 OR strpos(lower(title), $11) > 0)
-		    AND ($9 = '' OR lower($9) = ANY (` + submittersSQL + `))
-		    AND ($10::text[] IS NULL OR (SELECT ` + writtenTablesSQL + ` ?| $10 FROM pgland.rehearsals WHERE proposal_id = id AND number = 1))
+		    AND ($9 = '' OR id = $9 OR strpos(lower(title), lower($9)) > 0 OR strpos(lower(title), $12) > 0)
+		    AND ($10 = '' OR lower($10) = ANY (` + submittersSQL + `))
+		    AND ($11::text[] IS NULL OR (SELECT ` + writtenTablesSQL + ` ?| $11 FROM pgland.rehearsals WHERE proposal_id = id AND number = 1))
 		  OFFSET 0) matches
 		WHERE position < $2 ORDER BY position DESC LIMIT $3`
 

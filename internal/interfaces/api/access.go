@@ -77,7 +77,10 @@ func (c *call) filterDeliveries(ctx context.Context, deliveries ...model.Deliver
 	}
 	filtered := make([]model.Delivery, len(deliveries))
 	for index, delivery := range deliveries {
-		filtered[index] = c.principal.FilterDelivery(delivery, roles[delivery.ProposalID])
+		filtered[index] = delivery
+		if !delivery.IsNotification() {
+			filtered[index] = c.principal.FilterDelivery(delivery, roles[delivery.ProposalID])
+		}
 	}
 	return filtered, nil
 }

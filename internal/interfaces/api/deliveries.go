@@ -67,8 +67,10 @@ func resolveDelivery(ctx context.Context, current *call, input *resolveDeliveryI
 	if err != nil {
 		return nil, err
 	}
-	if err := current.checkAccess(ctx, delivery.ProposalID); err != nil {
-		return nil, err
+	if !delivery.IsNotification() {
+		if err := current.checkAccess(ctx, delivery.ProposalID); err != nil {
+			return nil, err
+		}
 	}
 	switch {
 	case delivery.ResolvedBy == current.principal.Name && isResolutionApplied(delivery, input):

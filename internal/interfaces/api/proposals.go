@@ -32,15 +32,16 @@ func (i *getProposalInput) getWait() time.Duration {
 }
 
 type listProposalsInput struct {
-	States    []model.State `query:"state,explode" enum:"queued,rehearsing,rehearsed,sealing,landing,landed,refused" doc:"Repeatable. The default is every state."`
-	Title     string        `query:"title" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A part of the title, in any letter case."`
-	Submitter string        `query:"submitter" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200"`
-	Table     string        `query:"table" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A table that the rehearsal wrote."`
-	SeriesID  string        `query:"series" pattern:"^[a-z0-9]*$" patternDescription:"a proposal ID" maxLength:"200" doc:"Lists the parts of this series. No other list has parts."`
-	ChangeKey string        `query:"change" pattern:"^[!-~]*$" patternDescription:"printable ASCII without spaces" maxLength:"200" doc:"Lists the revisions of this change."`
-	Order     string        `query:"order" enum:"submission,verdict" default:"submission" doc:"With verdict, the list has only finished proposals."`
-	Limit     int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
-	Cursor    string        `query:"cursor" doc:"The next_cursor of the previous page."`
+	States        []model.State `query:"state,explode" enum:"queued,rehearsing,rehearsed,sealing,landing,landed,refused" doc:"Repeatable. The default is every state."`
+	Title         string        `query:"title" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A part of the title, in any letter case."`
+	Submitter     string        `query:"submitter" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200"`
+	Table         string        `query:"table" pattern:"^[^\\x00-\\x1f\ufffd]*$" patternDescription:"printable text" maxLength:"200" doc:"A table that the rehearsal wrote."`
+	SeriesID      string        `query:"series" pattern:"^[a-z0-9]*$" patternDescription:"a proposal ID" maxLength:"200" doc:"Lists the parts of this series. No other list has parts."`
+	ChangeKey     string        `query:"change" pattern:"^[!-~]*$" patternDescription:"printable ASCII without spaces" maxLength:"200" doc:"Lists the revisions of this change."`
+	NeedsApproval bool          `query:"needs_approval" doc:"Lists only the proposals that need a person's approval."`
+	Order         string        `query:"order" enum:"submission,verdict" default:"submission" doc:"With verdict, the list has only finished proposals."`
+	Limit         int           `query:"limit" minimum:"1" maximum:"1000" default:"50"`
+	Cursor        string        `query:"cursor" doc:"The next_cursor of the previous page."`
 }
 
 func (a *API) addProposalOperations() {
@@ -73,7 +74,7 @@ func (a *API) addProposalOperations() {
 func listProposals(ctx context.Context, current *call, input *listProposalsInput) (*model.ProposalPage, error) {
 	page, err := current.Store.ListProposals(ctx, store.ProposalFilter{
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, Limit: input.Limit, Cursor: input.Cursor,
-		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID, ChangeKey: input.ChangeKey,
+		IsByVerdict: input.Order == "verdict", SeriesID: input.SeriesID, ChangeKey: input.ChangeKey, NeedsApproval: input.NeedsApproval,
 	})
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Table, "table", "", "list only proposals whose rehearsal wrote this table")
 	command.Flags().StringVar(&options.SeriesID, "series", "", "list the parts of the series with this ID")
 	command.Flags().StringVar(&options.ChangeKey, "change", "", "list the revisions of the change with this key")
+	command.Flags().BoolVar(&options.NeedsApproval, "needs-approval", false, "list only proposals that need a person's approval")
 	command.Flags().IntVar(&options.Limit, "limit", 0, "page size, at most 1000 (default 50)")
 	command.Flags().StringVar(&options.Cursor, "cursor", "", "continue after the page that printed this cursor")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, _ []string) error {

@@ -42,13 +42,14 @@ type proposalInput struct {
 }
 
 type listInput struct {
-	States    []model.State `json:"states,omitempty" jsonschema:"Any of queued, rehearsing, rehearsed, sealing, landing, landed, refused."`
-	Title     string        `json:"title,omitempty" jsonschema:"A part of the title."`
-	Submitter string        `json:"submitter,omitempty"`
-	Table     string        `json:"table,omitempty" jsonschema:"A table that the proposal writes."`
-	SeriesID  string        `json:"series,omitempty" jsonschema:"List the parts of the series with this ID."`
-	ChangeKey string        `json:"change,omitempty" jsonschema:"List the revisions of this change."`
-	Cursor    string        `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
+	States        []model.State `json:"states,omitempty" jsonschema:"Any of queued, rehearsing, rehearsed, sealing, landing, landed, refused."`
+	Title         string        `json:"title,omitempty" jsonschema:"A part of the title."`
+	Submitter     string        `json:"submitter,omitempty"`
+	Table         string        `json:"table,omitempty" jsonschema:"A table that the proposal writes."`
+	SeriesID      string        `json:"series,omitempty" jsonschema:"List the parts of the series with this ID."`
+	ChangeKey     string        `json:"change,omitempty" jsonschema:"List the revisions of this change."`
+	NeedsApproval bool          `json:"needs_approval,omitempty" jsonschema:"List only those that need a person's approval."`
+	Cursor        string        `json:"cursor,omitempty" jsonschema:"The next_cursor of the previous page."`
 }
 
 type waitingProposalInput struct {
@@ -146,7 +147,7 @@ func markOutcomeUnknown(err error, idempotencyKey string) error {
 func (s *Server) listProposals(ctx context.Context, input listInput) (*model.ProposalPage, error) {
 	return s.api.ListProposals(ctx, client.ListOptions{
 		States: input.States, Title: input.Title, Submitter: input.Submitter, Table: input.Table, SeriesID: input.SeriesID, Cursor: input.Cursor, Limit: listPageSize,
-		ChangeKey: input.ChangeKey,
+		ChangeKey: input.ChangeKey, NeedsApproval: input.NeedsApproval,
 	})
 }
 

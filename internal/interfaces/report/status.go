@@ -66,7 +66,7 @@ func WriteDeliveries(output io.Writer, deliveries []model.Delivery) {
 	rows := [][]string{{"ID", "PROPOSAL", "DESTINATION", "STATE", "ATTEMPTS", "IDEMPOTENCY KEY", "LAST ERROR"}}
 	for _, delivery := range deliveries {
 		rows = append(rows, []string{
-			strconv.FormatInt(delivery.ID, 10), delivery.ProposalID, delivery.Destination, string(delivery.State), strconv.Itoa(delivery.AttemptCount),
+			strconv.FormatInt(delivery.ID, 10), cmp.Or(delivery.ProposalID, "-"), delivery.Destination, string(delivery.State), strconv.Itoa(delivery.AttemptCount),
 			truncateText(cmp.Or(delivery.IdempotencyKey, "(hidden)"), maxValueWidth), truncateText(delivery.LastError, maxLineWidth),
 		})
 	}

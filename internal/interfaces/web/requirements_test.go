@@ -38,4 +38,11 @@ func TestPageShowsWhoseApprovalIsMissing(t *testing.T) {
 	_, err = f.newClient(ownerToken.Secret).Approve(f.ctx, proposal.ID, proposal.ReviewHash)
 	require.NoError(t, err)
 	f.waitForText("Landed", "by grace@example.com, lin")
+
+	f.openPage("/")
+	f.waitForText(own.ID, proposal.ID)
+	f.setValue(`select[name="approval"]`, "pending")
+	f.clickElement("#search")
+	f.waitForText(own.ID, "No proposal in this state matches the search.")
+	require.NotContains(t, f.evaluate(`document.body.innerText`), proposal.ID)
 }

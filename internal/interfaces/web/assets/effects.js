@@ -29,7 +29,7 @@ function createResolveButtons({ id, state, attempt_count: attemptCount, idempote
 
 export function createDeliveryTable(deliveries, identity) {
   return createTable(["Effect", "State", "Payload"], deliveries.map((delivery) => element("tr",
-    element("td.key", element("code", delivery.idempotency_key), element("div.muted", `${delivery.destination} · `, createProposalLink(delivery.proposal_id))),
+    element("td.key", element("code", delivery.idempotency_key), element("div.muted", delivery.destination, Boolean(delivery.proposal_id) && [" · ", createProposalLink(delivery.proposal_id)])),
     element("td.state", createBadge(stateTones[delivery.state], formatName(delivery.state)),
       element("div.muted", formatQuantity(delivery.attempt_count, "attempt"), delivery.resolved_by && `, resolved by ${delivery.resolved_by}`)),
     element("td", createPayload(delivery.payload ?? undefined),

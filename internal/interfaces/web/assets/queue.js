@@ -28,7 +28,7 @@ async function loadSection({ name, heading, states, order, limit, emptyText }) {
   if (state.length === 0) {
     return undefined;
   }
-  const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter"), series: query.get("series") };
+  const filter = { title: query.get("title"), table: query.get("table"), submitter: query.get("submitter"), series: query.get("series"), needs_approval: query.has("approval") || null };
   const isFiltered = Object.values(filter).some(Boolean) || state.length < states.length;
   const page = await callAPI("GET", "/v1/proposals", { ...filter, state, order, limit, cursor: query.get(name) });
   const rows = page.proposals.toSorted((a, b) => needsApproval(b) - needsApproval(a)).map(createRow);
@@ -39,7 +39,7 @@ export function showQueue(content) {
   const seriesID = new URLSearchParams(location.search).get("series");
   setPageTitle(seriesID ? "Parts" : "Queue");
   const list = element("div.queue");
-  const form = createFilterForm([["title", "Title or ID"], ["table", "Table, by its whole name"], ["submitter", "Submitter"], ["state", "Any state", sections.flatMap(({ states }) => states)]]);
+  const form = createFilterForm([["title", "Title or ID"], ["table", "Table, by its whole name"], ["submitter", "Submitter"], ["state", "Any state", sections.flatMap(({ states }) => states)], ["approval", "Any approval", ["pending"]]]);
   form.append(element("input", { type: "hidden", name: "series", value: seriesID ?? "" }));
   replaceContent(content, element("h1", seriesID ? ["Parts of series ", createProposalLink(seriesID)] : "Queue"), form, list);
   return poll(intervalMilliseconds, async () => replaceContent(list, await Promise.all(sections.map(loadSection))));
