@@ -23,8 +23,9 @@ var (
 )
 
 const (
-	// freezeQuery returns a *model.Freeze, and WindowsQuery a []model.Window.
-	freezeQuery  = `SELECT (SELECT to_jsonb(f) FROM pgland.freezes f)`
+	// freezeQuery returns a *model.Freeze.
+	freezeQuery = `SELECT (SELECT to_jsonb(f) FROM pgland.freezes f)`
+	// WindowsQuery returns a []model.Window.
 	WindowsQuery = `SELECT coalesce(jsonb_agg(w ORDER BY name), '[]') FROM (
 		SELECT name, tables, days, left(start_time::text, 5) AS start, left(end_time::text, 5) AS end, time_zone FROM pgland.landing_windows) w`
 

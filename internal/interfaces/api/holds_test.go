@@ -42,11 +42,11 @@ func (f *reviewFixture) setWindows(t *testing.T, windows ...model.Window) {
 }
 
 // newDailyWindow returns a window whose bounds are hours from now.
-func newDailyWindow(table string, startHour, endHour time.Duration) model.Window {
+func newDailyWindow(table string, startHour, endHour int) model.Window {
 	now := time.Now().UTC()
 	return model.Window{
 		Name: table, Tables: []string{table}, Days: dayNames, TimeZone: "UTC",
-		Start: now.Add(startHour * time.Hour).Format("15:04"), End: now.Add(endHour * time.Hour).Format("15:04"),
+		Start: now.Add(time.Duration(startHour) * time.Hour).Format("15:04"), End: now.Add(time.Duration(endHour) * time.Hour).Format("15:04"),
 	}
 }
 

@@ -54,11 +54,12 @@ func describeDriftLimit(proposal *model.Proposal) string {
 func writeApprovalRequest(output io.Writer, proposal *model.Proposal) {
 	id := Escape(proposal.ID)
 	fmt.Fprintf(output, "NEEDS APPROVAL by %s. Nothing is written yet. To approve it: pgland approve %s\n", Escape(proposal.Approval.DescribeMissingApprovers()), id)
-	if proposal.LandRequested && proposal.Hold != nil {
+	switch {
+	case proposal.LandRequested && proposal.Hold != nil:
 		fmt.Fprintln(output, "It lands once it is approved and its hold has ended.")
-	} else if proposal.LandRequested {
+	case proposal.LandRequested:
 		fmt.Fprintln(output, "It lands as soon as it is approved.")
-	} else {
+	default:
 		fmt.Fprintf(output, "To land it once it is approved: pgland land %s\n", id)
 	}
 }
