@@ -9,20 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/process"
 )
 
 // allowOtherArgument lets the PostgreSQL account use the mount of a root process.
 const allowOtherArgument = "--allow-other"
-
-const writebackInterval = 20 * time.Millisecond
 
 // Queue selects one of the store's mounts. The kernel sends the requests of a
 // mount in order, so a read waits for all writeback before it. Each mount has a
@@ -121,23 +116,6 @@ func (c *Client) callMethod(name string, request, reply any) error {
 // GetPath returns the directory of a volume. It stays the same after a restart.
 func (c *Client) GetPath(queue Queue, name string) string {
 	return filepath.Join(c.directory, fmt.Sprint("mount-", queue), name)
-}
-
-// StartWriteback makes the kernel send the cached writes of queue every writebackInterval, until stop is called.
-func (c *Client) StartWriteback(queue Queue) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		mount, err := os.Open(c.GetPath(queue, ""))
-		if err != nil {
-			return // Exited reports the failure.
-		}
-		defer mount.Close()
-		for clock.Sleep(ctx, writebackInterval) == nil {
-			_ = unix.Syncfs(int(mount.Fd())) // A failed write fails its volume.
-		}
-	})
-	return func() { cancel(); writer.Wait() }
 }
 
 // Create makes a clone of the volume sourceName, or an empty volume if that is

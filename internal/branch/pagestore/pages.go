@@ -104,6 +104,12 @@ func (p *pagePool) retain(pages ...address) {
 	}
 }
 
+func (p *pagePool) hasOneReference(page address) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return page != 0 && p.classes[page.getClass()].referenceCounts[page.getSlot()] == 1
+}
+
 // release removes a reference from each page.
 func (p *pagePool) release(pages ...address) {
 	p.mutex.Lock()

@@ -65,6 +65,7 @@ type volume struct {
 	err error
 	// durableCopy holds the references of the volume's manifest.
 	durableCopy *inode
+	writeCounts WriteCounts
 }
 
 // store holds the volumes. Its mutex guards all inodes, volumes and nodes.
@@ -267,6 +268,10 @@ func (s *store) tryWritePage(file *inode, part []byte, offset int64) (bool, erro
 		return false, file.volume.err
 	}
 	file.pages.setPage(s.pool, index, page)
+	file.volume.writeCounts.Total++
+	if s.pool.hasOneReference(previous[0]) { // Only this call's pin remains, so no clone has the page.
+		file.volume.writeCounts.Rewrites++
+	}
 	file.Size = max(file.Size, offset+int64(len(part)))
 	return true, nil
 }

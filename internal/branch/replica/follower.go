@@ -116,7 +116,7 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		return err
 	}
 
-	stopWriteback := f.options.Storage.StartWriteback()
+	triggerWriteback, stopWriteback := f.options.Storage.StartWriteback(options.directory)
 	defer stopWriteback()
 	var minInterval, maxInterval time.Duration
 	for {
@@ -129,6 +129,7 @@ func (f *follower) advanceWorkingCopy(ctx context.Context, onCurrent func()) err
 		}
 		var cloneDuration time.Duration
 		if err == nil {
+			triggerWriteback()
 			options.origin, cloneDuration, err = f.takeSnapshot(ctx, working)
 		}
 		if err != nil {

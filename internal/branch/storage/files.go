@@ -31,7 +31,7 @@ func (fileDriver) Create(path string) error { return os.Mkdir(path, 0o700) }
 
 func (fileDriver) ExpectHeavyWrites(string) error { return nil }
 
-func (fileDriver) StartWriteback() (stop func()) { return func() {} }
+func (fileDriver) StartWriteback(string) (trigger, stop func()) { return func() {}, func() {} }
 
 func (fileDriver) GetReusableBytes() int64 { return 0 }
 

@@ -62,8 +62,8 @@ func (d pageDriver) ExpectHeavyWrites(path string) error {
 	return errors.Join(os.Remove(path), d.linkVolume(path, pagestore.BulkQueue))
 }
 
-func (d pageDriver) StartWriteback() (stop func()) {
-	return d.client.StartWriteback(pagestore.BulkQueue)
+func (d pageDriver) StartWriteback(path string) (trigger, stop func()) {
+	return d.client.StartWriteback(pagestore.BulkQueue, d.getVolumeName(path))
 }
 
 func (d pageDriver) linkVolume(path string, queue pagestore.Queue) error {

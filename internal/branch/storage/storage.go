@@ -40,8 +40,9 @@ type Driver interface {
 	// ExpectHeavyWrites keeps the writes to a volume from delaying the reads of
 	// others. Call it before the volume's first use.
 	ExpectHeavyWrites(path string) error
-	// StartWriteback keeps storing the cached writes of such volumes until stop is called, so that a server exits quickly.
-	StartWriteback() (stop func())
+	// StartWriteback keeps storing the cached writes of such a volume until stop is called, so that its
+	// server exits quickly. trigger announces that exit.
+	StartWriteback(path string) (trigger, stop func())
 	// Sync makes a volume that no longer changes survive a power loss. With
 	// Pages, only a synced volume survives Close.
 	Sync(ctx context.Context, path string) error
