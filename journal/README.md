@@ -28,7 +28,7 @@ Each file records one design decision: the problem, every option with its measur
 - [fresh-branches](fresh-branches.md): Fresh physical branches on stock PostgreSQL
 - [history-queries](history-queries.md): Queries beside a long history
 - [hot-row-capacity](hot-row-capacity.md): A hot row that falls seconds behind
-- [idle-cost](idle-cost.md): What pgland costs while no proposal is open
+- [idle-cost](idle-cost.md): What pgland costs while nothing lands
 - [irreversible-calls](irreversible-calls.md): Calls that no rollback undoes
 - [kept-scans](kept-scans.md): Kept scans
 - [landing-engine](landing-engine.md): One landing engine

@@ -39,6 +39,9 @@ On three busy cores, beside an open write transaction, a search landed 3.3 and 4
 PostgreSQL read 95 and 110 MB of small records again in 1.0 to 1.8 s. So a transaction that has been open for minutes under heavy writes
 still delays a new leader for long. Above 128 MiB the feed prefers a new slot, at the start or as soon as the old transactions have ended.
 
+The election now takes 0.5 s if the leader's feed has disconnected, which a killed process does at once. In `pgland-bench faults --kinds kill_server` at 1,000 writes/s, landings resumed
+after 0.98 to 1.33 s instead of 1.81 to 2.20 s, in six kills each. The search beside an open transaction was not timed again.
+
 A prepared transaction holds the gate, so it also looked like a commit in progress, for which a new coverage waits. It now waits for the sessions that can be running `COMMIT PREPARED`.
 
 An insert of 2 million rows in 8 to 10 s is faster than the WAL sender. A search that was to land 2 s into it took 12.1, 12.1 and 13.0 s.
