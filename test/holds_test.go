@@ -143,3 +143,26 @@ func TestShadowSwapWaitsForTheNextWindowAndUsesItsTime(t *testing.T) {
 	require.Equal(t, model.StrategyShadow, h.landWithReason(id, "").Strategy)
 	require.EqualValues(t, walletCount, h.queryInteger("SELECT count(*) FROM wallets WHERE points = 1 AND credited_at >= $1", openedAt))
 }
+
+func TestShadowLandingCopiesDuringItsHoldAndUsesTheHoldsEnd(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, alwaysShadow)
+	h.execute(walletsSQL + "; ALTER TABLE wallets ADD credited_at timestamptz")
+	require.NoError(t, h.Install(h.ctx))
+	id := h.submitAs(h.GetToken(), client.Submission{Source: "-- pgland:drift 1%\nUPDATE wallets SET points = points + 1, credited_at = now()"})
+	h.execute(`UPDATE pgland.rehearsals SET report = jsonb_set(report, '{plan, expected_ms}', '3600000')`)
+	_, err := h.api.RequestLandingAt(h.ctx, id, model.LandingTimes{At: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	h.waitForProgress(id, "^waiting for its requested time.*; staged; keeping the copy current")
+	h.execute("INSERT INTO wallets VALUES (0, 0, 0)")
+	require.Zero(t, h.queryInteger("SELECT sum(points) FROM wallets"))
+
+	// The staged rows have a time that is an hour away, so they must not land now.
+	_, err = h.api.RequestLandingAt(h.ctx, id, model.LandingTimes{At: time.Now().Add(8 * time.Second)})
+	require.NoError(t, err)
+	landed := h.landWithReason(id, "")
+	require.Equal(t, model.StrategyShadow, landed.Strategy)
+	require.WithinRange(t, landed.Verdict.ExecutedAt, landed.LandingTimes.At, landed.Verdict.DecidedAt)
+	require.EqualValues(t, walletCount+1, h.queryInteger("SELECT count(*) FROM wallets WHERE points = 1 AND credited_at = $1", landed.Verdict.ExecutedAt))
+	t.Log("now() follows the requested time by", landed.Verdict.ExecutedAt.Sub(landed.LandingTimes.At), "and the commit by", landed.Verdict.DecidedAt.Sub(landed.LandingTimes.At))
+}

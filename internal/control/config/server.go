@@ -104,7 +104,6 @@ func (s *Server) applyEnvironment() {
 	}
 }
 
-// formatVariableName returns the NAME in PGLAND_NOTIFICATIONS_NAME_URL, PGLAND_NOTIFICATIONS_NAME_SECRET and the variables of a destination.
 func formatVariableName(name string) string {
 	return strings.NewReplacer("-", "_", ".", "_").Replace(strings.ToUpper(name))
 }

@@ -172,7 +172,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 			return err
 		}
 		if sqlstate.GetCode(err) == sqlstate.Held {
-			return j.Store.RecheckLanding(ctx, j.ProposalID, j.Config.RehearsedTimeout.Duration())
+			return j.Store.RecheckLanding(ctx, j.ProposalID, current.plan.Strategy, j.Config.RehearsedTimeout.Duration())
 		}
 		hasWaited, waitError := j.waitForObstacle(ctx, current, err)
 		if waitError != nil {

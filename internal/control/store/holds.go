@@ -157,8 +157,10 @@ func (s *Store) RecheckLandings(ctx context.Context, rehearsedTimeout time.Durat
 }
 
 // RecheckLanding is RecheckLandings for one proposal whose verdict the policy has rejected.
-func (s *Store) RecheckLanding(ctx context.Context, id string, rehearsedTimeout time.Duration) error {
+// strategy is that of the attempt. Only StrategyShadow can start during a hold.
+func (s *Store) RecheckLanding(ctx context.Context, id string, strategy model.Strategy, rehearsedTimeout time.Duration) error {
 	batch := newWrite()
+	batch.Queue(`UPDATE pgland.proposals SET strategy = $2 WHERE id = $1 AND state IN ('sealing', 'landing')`, id, strategy)
 	batch.Queue(`SELECT pgland.recheck_landing($1, $2, $3)`, id, LandingTimeout, rehearsedTimeout)
 	return s.sendWrite(ctx, s.pool, batch, id)
 }

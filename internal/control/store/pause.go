@@ -31,9 +31,9 @@ func (s *Store) SetPaused(ctx context.Context, id, principal string, isPaused bo
 	return s.GetProposal(ctx, id)
 }
 
-// IsPaused reports whether the landing of the proposal id is paused or held.
+// IsPaused reports whether the landing of the proposal id is paused, or is a held series.
 func (s *Store) IsPaused(ctx context.Context, id string) (isPaused bool, err error) {
 	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = $1)
-		OR EXISTS (SELECT FROM pgland.proposals WHERE id = $1 AND held_since IS NOT NULL)`, id).Scan(&isPaused)
+		OR EXISTS (SELECT FROM pgland.proposals WHERE id = $1 AND held_since IS NOT NULL AND strategy = 'series')`, id).Scan(&isPaused)
 	return isPaused, err
 }

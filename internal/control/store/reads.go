@@ -70,7 +70,7 @@ func (p *proposalRow) scanProposal(cipher *encryption.Cipher, row pgx.Row, extra
 		p.Deadline = time.Time{}
 	case p.LandRequested && p.NeedsApproval():
 		p.Progress = "waiting for approval by " + p.Approval.DescribeMissingApprovers()
-	case p.Hold != nil && p.LandRequested && p.Series != nil && p.Progress != "":
+	case p.Hold != nil && p.LandRequested && p.State == model.StateLanding && p.Progress != "":
 		p.Progress = p.Hold.Describe() + "; " + p.Progress
 	case p.Hold != nil && p.LandRequested:
 		p.Progress = p.Hold.Describe()

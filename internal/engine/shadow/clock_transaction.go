@@ -13,7 +13,7 @@ import (
 )
 
 // A consumer that polls by a timestamp column takes the start of the oldest open transaction as its
-// cursor. Staged rows have a time long before their swap, so a transaction that began at that time
+// cursor. Staged rows have a time long before their swap, so a transaction that began no later
 // stays open until the swap has committed. It has no ID, snapshot or table lock, and so delays no vacuum.
 //
 // Its session can be terminated at any moment. The swap therefore requires the transaction while it holds
@@ -109,7 +109,7 @@ func (j *job) chooseClock(ctx context.Context) error {
 
 // verifyClock returns a *restartError if the job needs the clock transaction, and has lost it.
 func (j *job) verifyClock(ctx context.Context) error {
-	if !j.needsClock || (j.clock.startedAt.Equal(j.now) && j.clock.isOpen(ctx)) {
+	if !j.needsClock || (!j.clock.startedAt.After(j.now) && j.clock.isOpen(ctx)) {
 		return nil
 	}
 	j.hasLostClock = true

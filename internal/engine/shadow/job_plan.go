@@ -10,12 +10,8 @@ import (
 
 // buildPlan makes the plan for the primary's schema, and sets j.dependencies.
 func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
-	if !j.progress.isAdopted() {
-		err := j.clock.begin(ctx, j.stager)
-		if err != nil {
-			return err
-		}
-		j.progress.now = j.clock.startedAt
+	if err := j.chooseStagedTime(ctx); err != nil {
+		return err
 	}
 	evidence := j.request.Evidence
 	j.dependencies = execution.Dependencies{ObjectOIDs: slices.Clone(evidence.Dependencies.ObjectOIDs)}

@@ -139,6 +139,10 @@ func (l *Landing) findDelay(ctx context.Context) (string, error) {
 			return "", l.comparison.err
 		}
 	}
+	cause, err := l.job.findHoldDelay(ctx)
+	if err != nil || cause != "" {
+		return cause, err
+	}
 	return l.job.findPause(ctx)
 }
 

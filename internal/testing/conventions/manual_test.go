@@ -32,7 +32,7 @@ var (
 // exemptNames are in the manual but not in the source: placeholders, and the
 // settings and flags of other programs.
 var exemptNames = strings.Fields(`
-	PGLAND_DESTINATION_NAME_PASSWORD PGLAND_DESTINATION_NAME_SECRET PGLAND_DESTINATION_NAME_URL
+	PGLAND_DESTINATION_NAME_PASSWORD PGLAND_DESTINATION_NAME_SECRET PGLAND_DESTINATION_NAME_URL PGLAND_NOTIFICATIONS_NAME_SECRET PGLAND_NOTIFICATIONS_NAME_URL
 	ignore_startup_parameters max_standby_streaming_delay pg_background tcp_user_timeout
 	--exit-on-error --help --roles-only --single-transaction`)
 

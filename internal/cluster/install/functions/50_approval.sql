@@ -194,7 +194,7 @@ BEGIN
     RETURN;
   END IF;
   timing := pgland.apply_hold(proposal, false, landing_timeout);
-  IF timing.is_held THEN
+  IF timing.is_held AND NOT timing.may_stage THEN
     RETURN;
   ELSIF approval ->> 'state' = 'automatic' AND approval ->> 'approved_at' IS NULL THEN
     INSERT INTO pgland.approvals (proposal_id, review_hash, rule_name)
@@ -203,7 +203,8 @@ BEGIN
   -- The wait for a predecessor or a hold does not count towards the landing's position in the queue.
   UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1,
       land_requested_at = CASE WHEN after_id IS NULL THEN land_requested_at ELSE now() END,
-      held_since = NULL, recheck_at = timing.changes_at, policy_version = checked_version
+      held_since = CASE WHEN timing.may_stage THEN held_since END, staged_for = CASE WHEN timing.may_stage THEN timing.changes_at END,
+      recheck_at = CASE WHEN timing.may_stage THEN recheck_at ELSE timing.changes_at END, policy_version = checked_version
     WHERE id = proposal AND state = 'rehearsed';
 END $$;
 

@@ -9,6 +9,8 @@
 --    row of each started landing was then locked once, no landing commits without an override.
 -- 3. A held proposal waits in the state rehearsed, and a started one returns to it. A started
 --    series stays in the state landing while its parts wait. None of their deadlines run.
+-- 4. A shadow landing starts early enough to be staged at the end of its hold, which is then
+--    its staged_for. It commits no earlier, and is suspended if its hold ends at another time.
 --
 -- Invariant 1 needs only the triggers. recheck_landings provides progress.
 
@@ -80,17 +82,25 @@ BEGIN
   END IF;
 END $$;
 
--- Returns whether the proposal is held. If so, or if is_running, it records when to check again. The caller has locked its row.
+-- Returns whether the proposal is held. If so, or if is_running, it records when to check
+-- again. may_stage is true if it may start during its hold. The caller has locked its row.
 CREATE OR REPLACE FUNCTION pgland.apply_hold(proposal text, is_running boolean, landing_timeout interval, OUT is_held boolean,
-                                             OUT checked_version bigint, OUT changes_at timestamptz)
+                                             OUT may_stage boolean, OUT changes_at timestamptz)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  checked_version bigint;
+  stages_at timestamptz;
 BEGIN
   -- One snapshot provides both, so no change of the policy is missed.
   SELECT timing.hold IS NOT NULL, policy_version, timing.changes_at INTO is_held, checked_version, changes_at
     FROM pgland.settings, pgland.find_hold(proposal, clock_timestamp()) timing;
+  may_stage := false;
   IF is_held THEN
+    SELECT changes_at - 1.5 * (report #> '{plan, expected_ms}')::float8 * interval '1 ms' INTO stages_at
+      FROM pgland.proposals JOIN pgland.rehearsals ON proposal_id = id AND number = 1 WHERE id = proposal AND strategy = 'shadow' AND series_id IS NULL;
+    may_stage := (stages_at <= now()) IS TRUE;
     UPDATE pgland.proposals SET held_since = coalesce(held_since, now()), policy_version = checked_version,
-      recheck_at = least(changes_at, now() + landing_timeout / 2), version = version + 1 WHERE id = proposal;
+      recheck_at = least(changes_at, CASE WHEN NOT may_stage THEN stages_at END, now() + landing_timeout / 2), version = version + 1 WHERE id = proposal;
     -- The proposals that wait for this one outlast its next check and its landing.
     WITH RECURSIVE chain (id) AS (
       SELECT proposal UNION SELECT p.id FROM chain JOIN pgland.proposals p ON p.after_id = chain.id
@@ -109,12 +119,17 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   is_started boolean;
   is_series boolean;
+  staged_until timestamptz;
+  timing record;
 BEGIN
   UPDATE pgland.proposals SET policy_version = NULL, recheck_at = NULL, held_since = NULL, version = version + 1,
       deadline = deadline + coalesce(now() - held_since, '0'), land_requested_at = CASE WHEN held_since IS NULL THEN land_requested_at ELSE now() END
-    WHERE id = proposal AND state IN ('rehearsed', 'sealing', 'landing') RETURNING state <> 'rehearsed', strategy = 'series' INTO is_started, is_series;
+    WHERE id = proposal AND state IN ('rehearsed', 'sealing', 'landing')
+    RETURNING state <> 'rehearsed', strategy = 'series', staged_for INTO is_started, is_series, staged_until;
   IF is_started THEN
-    IF NOT (pgland.apply_hold(proposal, true, landing_timeout)).is_held AND pgland.list_unmet_requirements(proposal) IS NULL OR is_series THEN
+    timing := pgland.apply_hold(proposal, true, landing_timeout);
+    IF is_series OR pgland.list_unmet_requirements(proposal) IS NULL AND (
+      timing.may_stage AND timing.changes_at = staged_until OR NOT timing.is_held AND (staged_until > clock_timestamp()) IS NOT TRUE) THEN
       RETURN;
     END IF;
     UPDATE pgland.proposals SET state = 'rehearsed', progress = '', lease_owner = NULL, lease_token = lease_token + 1, deadline = now() + rehearsed_timeout
@@ -158,7 +173,7 @@ DECLARE
 BEGIN
   SELECT hold IS NOT NULL OR EXISTS (SELECT FROM pgland.approval_requirements) AND pgland.list_unmet_requirements(NEW.id) IS NOT NULL, changes_at
     INTO is_held, NEW.recheck_at FROM pgland.find_hold(NEW.id, clock_timestamp());
-  IF is_held THEN
+  IF is_held OR NEW.staged_for > clock_timestamp() THEN
     RAISE 'the policy does not allow proposal % to land now', NEW.id USING ERRCODE = 'PL006';
   END IF;
   RETURN NEW;
