@@ -33,6 +33,7 @@ Each file records one design decision: the problem, every option with its measur
 - [kept-scans](kept-scans.md): Kept scans
 - [landing-engine](landing-engine.md): One landing engine
 - [landing-latency](landing-latency.md): From `land` to the verdict
+- [landing-policy](landing-policy.md): Requirements, holds and notifications
 - [literature](literature.md): What the literature contributes
 - [local-clusters](local-clusters.md): Running clusters on one machine
 - [lock-order](lock-order.md): What an application can observe of a plan
