@@ -46,6 +46,7 @@ Each file records one design decision: the problem, every option with its measur
 - [outbox](outbox.md): The outbox: fair claims, and email without deduplication
 - [overload](overload.md): A large change beside customers who fall behind
 - [overwrite-by-values](overwrite-by-values.md): The overwrite rule compares values
+- [migrations](migrations.md): Schema steps around a data change
 - [overwrite-rule](overwrite-rule.md): Overwrites that the analysis cannot see
 - [pacing](pacing.md): Pacing bulk work by what customers experience
 - [page-store](page-store.md): A page store in user space

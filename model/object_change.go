@@ -10,6 +10,8 @@ const (
 	ObjectCreatedTable     ObjectChangeKind = "created_table"
 	ObjectRefreshedView    ObjectChangeKind = "refreshed_view"
 	ObjectAdvancedSequence ObjectChangeKind = "advanced_sequence"
+	// ObjectSchemaStep is a table that a migration's schema steps create or alter.
+	ObjectSchemaStep ObjectChangeKind = "schema_step"
 )
 
 // ObjectChange is a change other than a write to an existing table. No undo reverts it.
@@ -28,6 +30,8 @@ func (c ObjectChange) Describe() string {
 	switch {
 	case c.Kind == ObjectRefreshedView:
 		return "refreshes the materialized view " + c.Name
+	case c.Kind == ObjectSchemaStep:
+		return "creates or alters the table " + c.Name
 	case c.NextValue != nil:
 		return fmt.Sprintf("advances the sequence %s to the next value %s, unless it is past that", c.Name, *c.NextValue)
 	case c.Kind == ObjectAdvancedSequence:

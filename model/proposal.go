@@ -141,6 +141,8 @@ type Rehearsal struct {
 	AppliedProposalIDs []string `json:"applied_proposal_ids,omitempty"`
 	// OverwriteRisks starts with those that customers are most likely to write.
 	OverwriteRisks []OverwriteRisk `json:"overwrite_risks,omitempty"`
+	// MigrationParts is set for a file with schema steps. Result is that of its data change.
+	MigrationParts []MigrationPart `json:"migration_parts,omitempty"`
 	// Plan is absent if a check failed, and for a series.
 	Plan *Plan `json:"plan,omitempty"`
 }

@@ -4,7 +4,9 @@ package model
 // far. That stays committed if the series is refused or cancelled.
 type Series struct {
 	// IsAtomic is always false: readers see each part when it lands.
-	IsAtomic        bool `json:"is_atomic"`
+	IsAtomic bool `json:"is_atomic"`
+	// IsMigration is true if the parts are those of [Rehearsal.MigrationParts], and not ranges of keys.
+	IsMigration     bool `json:"is_migration,omitempty"`
 	LandedPartCount int  `json:"landed_part_count"`
 	// LandedKeys is an SQL condition for the keys of those parts. Lists and redacted records omit it,
 	// and it is empty if the role can no longer read the keys.
@@ -13,7 +15,7 @@ type Series struct {
 	Landed Result `json:"landed"`
 }
 
-// Part identifies a proposal that pgland generated for one key range of a series.
+// Part identifies a proposal that pgland generated for one key range of a series, or one part of a migration.
 type Part struct {
 	SeriesID string `json:"series_id"`
 	// Number is counted from 1. A part that replaces a refused one has the same number.

@@ -31,7 +31,7 @@ func RedactProposal(proposal *model.Proposal) *model.Proposal {
 		LandingTimes: proposal.LandingTimes, Hold: proposal.Hold, Override: proposal.Override,
 	}
 	if proposal.Series != nil {
-		redacted.Series = &model.Series{LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}
+		redacted.Series = &model.Series{IsMigration: proposal.Series.IsMigration, LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}
 	}
 	if proposal.Rehearsal != nil {
 		redacted.Rehearsal = new(encryption.RedactRehearsal(*proposal.Rehearsal))

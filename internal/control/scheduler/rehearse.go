@@ -98,7 +98,7 @@ func (s *Scheduler) recordInterruption(ctx context.Context, job store.Job) error
 // rehearseOnEarliestBranch tries old data first, if that is allowed. Only a branch that includes the
 // submission can refuse a proposal. The outcome has been saved if the error is nil.
 func (s *Scheduler) rehearseOnEarliestBranch(ctx context.Context, job store.Job, startedAt time.Time) error {
-	if s.Config.AllowsOldData && job.RehearsalCount == 0 {
+	if s.Config.AllowsOldData && job.RehearsalCount == 0 && !job.IsMigration {
 		lsn, schemaVersion, now, err := s.Store.GetAuthorPosition(ctx, job.Submitter)
 		if err != nil {
 			return err
@@ -162,7 +162,7 @@ func (s *Scheduler) openBranch(ctx context.Context, job store.Job) (*branch.Bran
 	// A failed update of the progress text is harmless: the heartbeat detects a lost lease.
 	setProgress := func(progress string) { _ = s.Store.Update(ctx, job.Lease, store.Update{Progress: progress}) }
 	opened, err := s.Fleet.Open(ctx, branch.Request{
-		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN, RollsBack: job.AfterID == "",
+		Principal: job.Submitter, LoginRole: install.RunnerPrefix + job.Role, MinLSN: minLSN, RollsBack: job.AfterID == "" && (!job.IsMigration || !job.IsSeries),
 		OnWait: func(status string) {
 			hasWaited = true
 			setProgress(status)

@@ -93,6 +93,9 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 	if file.Drift.None && len(appliedIDs) > 0 {
 		return store.Update{}, newDriftNoneRefusal(job.AfterID)
 	}
+	if file.Migration != nil {
+		return s.rehearseMigration(ctx, request, connConfig, file)
+	}
 	tables, err := s.getCatalogCache(appliedIDs).Load(ctx, session.GetConnection(), job.Role, request.Branch.Response.Point.Timeline)
 	if err != nil {
 		return store.Update{}, err

@@ -32,11 +32,18 @@ func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
 	if err != nil {
 		return err
 	}
+	if job.IsSchemaStep {
+		return t.landSchemaStep(ctx, job)
+	}
 	if !job.IsSeries {
 		return t.land(ctx, job)
 	}
 	defer t.seriesRehearsals.Delete(job.ProposalID)
-	err = (&seriesJob{term: t, Job: job}).run(ctx)
+	if job.IsMigration {
+		err = (&migrationJob{seriesJob: seriesJob{term: t, Job: job}}).run(ctx)
+	} else {
+		err = (&seriesJob{term: t, Job: job}).run(ctx)
+	}
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal {
 		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})

@@ -34,7 +34,7 @@ func runRehearsal(
 	if job.IsSeries {
 		return rehearseSeries(ctx, session, tables, file, hooks.ValidateEffect)
 	}
-	if job.SeriesID != "" {
+	if isKeyRangePart(job) {
 		hooks.Inspectors = nil // Shadow tables would copy the whole table for each part.
 		hooks.StartBesideFile = nil
 		err := getKeyRange(job).Key.VerifySignature(ctx, session.GetConnection())
@@ -108,6 +108,9 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	if j.SeriesID == "" {
 		return nil
 	}
+	if j.IsMigration {
+		return j.applyMigrationLimits(ctx, request)
+	}
 	rehearsed, rehearsalError := j.loadSeriesRehearsal(ctx, j.SeriesID)
 	drift, err := j.Store.GetSeriesDrift(ctx, j.SeriesID)
 	if err != nil || rehearsalError != nil {
@@ -125,7 +128,7 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 func (j *landingJob) getRetryTimeout(current plan.Plan) time.Duration {
 	timeout := j.Config.ContentionTimeout.Duration()
 	switch {
-	case j.SeriesID == "":
+	case !isKeyRangePart(j.Job):
 		return current.GetRetryTimeout(timeout)
 	case getKeyRange(j.Job).IsDivisible():
 		return min(series.RetryTimeout, timeout)

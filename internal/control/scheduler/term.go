@@ -86,6 +86,9 @@ func (s *Scheduler) startTerm(ctx context.Context) (*term, error) {
 		})
 	})
 	t.tasks.Go(func() { s.repeat(ctx, "expire and clean up", maintenanceInterval, nil, t.maintain) })
+	t.tasks.Go(func() {
+		s.repeat(ctx, "clean up refused schema steps", maintenanceInterval, nil, t.cleanUpRefusedSteps)
+	})
 	t.tasks.Go(func() { s.repeat(ctx, "update the dump role", dumpMembersInterval, nil, s.Store.UpdateDumpMembers) })
 	t.tasks.Go(func() {
 		_ = s.load.Observe(ctx, true) // After an error, every landing waits.

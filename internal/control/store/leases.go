@@ -38,6 +38,9 @@ type Job struct {
 	// AfterID is the proposal that the submitter asked to land first, or "".
 	AfterID  string
 	IsSeries bool
+	// IsMigration is true for a file with schema steps, which is a series, and for its parts.
+	IsMigration  bool
+	IsSchemaStep bool
 	// SeriesID and KeyRange are empty except for a [Part].
 	SeriesID string
 	KeyRange string
@@ -50,7 +53,8 @@ type Job struct {
 
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
-	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', coalesce(series_id, ''), encrypted_range,
+	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', is_migration, strategy = 'schema',
+	  coalesce(series_id, ''), encrypted_range,
 	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
 	  (SELECT previous.rehearsal_started_at FROM pgland.proposals previous WHERE previous.id = proposals.id AND previous.state = 'rehearsing'),
 	  source_hash, crash_count`

@@ -41,8 +41,9 @@ type Submission struct {
 	HasRowValues bool
 	// IsErasure is true for a file with an erasure directive.
 	IsErasure bool
-	// IsSeries is true for a file with a batch directive.
-	IsSeries bool
+	// IsSeries is true for a file with a batch directive, and for one with schema steps, which also sets IsMigration.
+	IsSeries    bool
+	IsMigration bool
 	// AfterID, unless it is empty, is the proposal that must land first.
 	AfterID string
 	// RevertsID, unless it is empty, is the landed proposal that the file undoes.
@@ -80,9 +81,9 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 	batch := newWrite()
 	batch.Queue(`
 		INSERT INTO pgland.proposals (id, submitter, idempotency_key, role_name, title, encrypted_source, min_lsn, deadline,
-		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id, reverts_id, acts_for)
+		  land_requested_by, land_requested_at, drift_percent, source_hash, drift_max_count, source_has_row_values, strategy, after_id, reverts_id, acts_for, is_migration)
 		SELECT $1, $2, $3, $4, $5, $6, pg_current_wal_insert_lsn(), now() + $7, CASE WHEN $8 THEN $2 END, CASE WHEN $8 THEN now() END, $10, $11, $12, $13,
-		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, ''), nullif($19, '')
+		  CASE WHEN $14 THEN 'series' ELSE '' END, nullif($15, ''), nullif($17, ''), nullif($19, ''), $20
 		WHERE ($9 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+`) < $9)
 		  AND ($18 = 0 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND submitter = $2) < $18)
 		  AND (NOT $14 OR (SELECT count(*) FROM pgland.proposals WHERE state IN `+openStates+` AND strategy = 'series') < $16)
@@ -91,7 +92,7 @@ func (s *Store) Submit(ctx context.Context, submission Submission) (model.Propos
 		newID, submission.Submitter, submission.IdempotencyKey, submission.Role,
 		submission.Title, cipher.EncryptText(submission.Source), submissionTimeout, submission.Land, submission.MaxOpenProposals,
 		submission.DriftPercent, sourceHash, submission.DriftMaxCount, submission.HasRowValues, submission.IsSeries, submission.AfterID, MaxOpenSeriesCount,
-		submission.RevertsID, submission.MaxOpenPerSubmitter, submission.ActsFor)
+		submission.RevertsID, submission.MaxOpenPerSubmitter, submission.ActsFor, submission.IsMigration)
 	queueReferences(batch, newID, submission)
 	if submission.IsErasure {
 		batch.Queue(`INSERT INTO pgland.erasures SELECT id FROM pgland.proposals WHERE id = $1`, newID)

@@ -96,16 +96,17 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	if err := current.checkRevertedProposal(ctx, file.RevertsID); err != nil {
 		return nil, err
 	}
+	isSeries := file.Batch != nil || file.Migration != nil
 	stored, err := current.Store.Submit(ctx, store.Submission{
 		Submitter: current.principal.Name, ActsFor: current.principal.ActsFor, Role: current.principal.Role, IdempotencyKey: input.IdempotencyKey,
 		Title: file.Title, Source: script.Text, DriftPercent: file.Drift.Percent, Land: input.Land, MaxOpenProposals: limits.MaxOpenProposals,
-		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: file.Batch != nil, AfterID: input.AfterID,
+		DriftMaxCount: file.Drift.MaxCount, HasRowValues: isGeneratedFromRows(script.Text), IsSeries: isSeries, IsMigration: file.Migration != nil, AfterID: input.AfterID,
 		RevertsID: file.RevertsID, ChangeKey: input.ChangeKey, CanCancel: current.principal.HasScope(auth.ScopeCancel), TicketURL: input.TicketURL,
 		IsErasure:           file.IsErasure,
 		MaxOpenPerSubmitter: limits.MaxOpenProposalsPerPrincipal, LandingTimes: model.LandingTimes(input.LandingTimesInput),
 	})
 	switch {
-	case errors.Is(err, store.ErrTooManyOpen) && file.Batch != nil:
+	case errors.Is(err, store.ErrTooManyOpen) && isSeries:
 		return nil, newProblem(model.ErrorLimitExceeded, "%v: the limits are %d series, and %d in max_open_proposals", err, store.MaxOpenSeriesCount, limits.MaxOpenProposals).
 			setHint("Land or cancel some of them, or submit again later.")
 	case errors.Is(err, store.ErrTooManyOpen):

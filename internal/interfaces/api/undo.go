@@ -79,6 +79,9 @@ func (c *call) describeLanding(ctx context.Context, proposal model.Proposal) (un
 
 // checkLanded returns a problem unless proposal has landed in one transaction.
 func checkLanded(proposal model.Proposal) error {
+	if proposal.Strategy == model.StrategySchema {
+		return newProblem(model.ErrorInvalidState, "proposal %s is a schema step, which no undo reverts", proposal.ID)
+	}
 	if proposal.HasLandedParts() {
 		return newProblem(model.ErrorInvalidState, "proposal %s is a series, which can be undone only part by part", proposal.ID).
 			setHint("`pgland list --series " + proposal.ID + " --state landed` lists the parts.")

@@ -14,10 +14,12 @@ import (
 
 // lintResult describes a valid file.
 type lintResult struct {
-	StatementCount int                 `json:"statement_count"`
-	CheckCount     int                 `json:"check_count"`
-	EffectCount    int                 `json:"effect_count"`
-	Notes          []model.LineMessage `json:"notes,omitempty"`
+	// SchemaStatementCount is 0 unless the file is a migration.
+	SchemaStatementCount int                 `json:"schema_statement_count,omitempty"`
+	StatementCount       int                 `json:"statement_count"`
+	CheckCount           int                 `json:"check_count"`
+	EffectCount          int                 `json:"effect_count"`
+	Notes                []model.LineMessage `json:"notes,omitempty"`
 }
 
 func newLintCommand() *cobra.Command {
@@ -41,6 +43,9 @@ func newLintCommand() *cobra.Command {
 			return err
 		}
 		result := lintResult{StatementCount: len(file.Statements), CheckCount: len(file.Checks), EffectCount: len(file.Effects)}
+		if file.Migration != nil {
+			result.SchemaStatementCount = len(file.Migration.Before) + len(file.Migration.After)
+		}
 		for _, note := range file.Notes {
 			note.Line, note.Message = source.locateError(note.Line, note.Message, false)
 			result.Notes = append(result.Notes, note)
@@ -50,6 +55,9 @@ func newLintCommand() *cobra.Command {
 				fmt.Fprintln(output, report.Escape(note.Message))
 			}
 			fmt.Fprintf(output, "%s is valid. Statements: %d, checks: %d, effects: %d.\n", report.Escape(source.name), result.StatementCount, result.CheckCount, result.EffectCount)
+			if file.Migration != nil {
+				fmt.Fprintf(output, "It is a migration, which is NOT ATOMIC. Schema statements: %d.\n", result.SchemaStatementCount)
+			}
 		})
 	}
 	return command

@@ -27,6 +27,8 @@ type proposalReport struct {
 	Revision      *model.Revision    `json:"revision,omitempty"`
 	TicketURL     string             `json:"ticket_url,omitempty"`
 	Duplicates    []model.Duplicate  `json:"duplicates,omitempty"`
+	// MigrationParts has no statements. The first Series.LandedPartCount have landed.
+	MigrationParts []model.MigrationPart `json:"migration_parts,omitempty"`
 	// Result is that of the landing if there is one, otherwise of the rehearsal.
 	Result *model.Result `json:"result,omitempty"`
 	// IsTruncated is true if Result lacks entries that the API has.
@@ -45,7 +47,10 @@ type refusal struct {
 // resultLimits are tried in order until a report fits.
 var resultLimits = []struct{ rowCount, entryCount int }{{5, 100}, {1, 100}, {0, 100}, {0, 10}, {0, 0}}
 
-const maxKeyCount = 10
+const (
+	maxKeyCount  = 10
+	maxPartCount = 50
+)
 
 func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 	if err != nil {
@@ -60,6 +65,7 @@ func buildReport(proposal *model.Proposal, err error) (*proposalReport, error) {
 	var result *model.Result
 	if proposal.Rehearsal != nil {
 		result = &proposal.Rehearsal.Result
+		output.MigrationParts = limitList(proposal.Rehearsal.MigrationParts, maxPartCount, &output.IsTruncated, func(part *model.MigrationPart) { part.Statements = nil })
 	}
 	if verdict := proposal.Verdict; verdict != nil {
 		if result = cmp.Or(verdict.Result, result); verdict.Refusal != nil {
@@ -112,6 +118,8 @@ func describeNextStep(proposal *model.Proposal) string {
 	switch {
 	case proposal.State == model.StateLanded:
 		return "None. The change is committed."
+	case proposal.State == model.StateRefused && proposal.HasLandedParts() && proposal.IsMigration():
+		return "A migration is not atomic: the first series.landed_part_count of migration_parts are committed. Submit only the remaining statements again."
 	case proposal.State == model.StateRefused && proposal.HasLandedParts() && proposal.Series.LandedKeys == "":
 		return "A series is not atomic: some parts are committed, and their keys are no longer shown. Do not submit the same file again."
 	case proposal.State == model.StateRefused && proposal.HasLandedParts():

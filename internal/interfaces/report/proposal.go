@@ -24,6 +24,7 @@ const (
 // where it stays visible in a terminal.
 func WriteProposal(output io.Writer, proposal *model.Proposal) {
 	writeHeader(output, proposal)
+	writeMigrationParts(output, proposal)
 	var rehearsed *model.Result
 	if proposal.Rehearsal != nil {
 		rehearsed = &proposal.Rehearsal.Result
@@ -216,8 +217,8 @@ func writeOutcome(output io.Writer, proposal *model.Proposal) {
 		fmt.Fprintf(output, "REFUSED (%s). %s\n", Escape(string(verdict.Refusal.Reason)), DescribeRefusedWrites(proposal))
 		writeRefusal(output, verdict.Refusal, proposal.Source)
 	case verdict != nil && proposal.Series != nil:
-		fmt.Fprintf(output, "LANDED at %s as a series of %s, NOT ATOMIC, confirmed on a majority of nodes.\n",
-			FormatTime(verdict.DecidedAt), formatQuantity(int64(proposal.Series.LandedPartCount), "part"))
+		fmt.Fprintf(output, "LANDED at %s as a %s of %s, NOT ATOMIC, confirmed on a majority of nodes.\n",
+			FormatTime(verdict.DecidedAt), getSeriesNoun(proposal), formatQuantity(int64(proposal.Series.LandedPartCount), "part"))
 	case verdict != nil:
 		fmt.Fprintf(output, "LANDED at %s in transaction %d, confirmed on a majority of nodes. The fence lasted %s.\n",
 			FormatTime(verdict.DecidedAt), verdict.TransactionID, formatMilliseconds(verdict.FenceMilliseconds))

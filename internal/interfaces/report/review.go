@@ -45,7 +45,7 @@ func describeDriftLimit(proposal *model.Proposal) string {
 	switch {
 	case proposal.DriftMaxCount > 0:
 		return fmt.Sprintf("each count, in any table, may be up to %d at the landing", proposal.DriftMaxCount)
-	case proposal.Series != nil:
+	case proposal.Series != nil && !proposal.IsMigration():
 		return fmt.Sprintf("each total of the parts may be lower, or higher by %g%%", proposal.DriftPercent)
 	}
 	return fmt.Sprintf("each count may differ by %g%% at the landing", proposal.DriftPercent)

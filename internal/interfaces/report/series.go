@@ -24,9 +24,11 @@ func listSeriesFields(proposal *model.Proposal) [][]string {
 
 func describeStrategy(proposal *model.Proposal) string {
 	switch {
+	case proposal.IsMigration():
+		return "migration, NOT ATOMIC: each schema step and the data change commit separately, and stay if a later part is refused"
 	case proposal.Series != nil:
 		return "series, NOT ATOMIC: each range of keys commits separately, and stays if a later one is refused"
-	case proposal.State.IsFinal():
+	case proposal.State.IsFinal() || proposal.Strategy == model.StrategySchema:
 		return string(proposal.Strategy)
 	}
 	return string(proposal.Strategy) + " (predicted)"
@@ -34,7 +36,7 @@ func describeStrategy(proposal *model.Proposal) string {
 
 // writeLandedParts writes the totals of a series that has begun to land but is not complete.
 func writeLandedParts(output io.Writer, proposal *model.Proposal) {
-	if proposal.HasLandedParts() && proposal.State != model.StateLanded {
+	if proposal.HasLandedParts() && proposal.State != model.StateLanded && (!proposal.IsMigration() || len(proposal.Series.Landed.Tables)+len(proposal.Series.Landed.Effects) > 0) {
 		writeResult(output, resultHeadings{"Rows written by the landed parts", "Effects released by the landed parts"}, &proposal.Series.Landed, nil)
 	}
 }
@@ -43,6 +45,9 @@ func writeLandedParts(output io.Writer, proposal *model.Proposal) {
 func DescribeRefusedWrites(proposal *model.Proposal) string {
 	if !proposal.HasLandedParts() {
 		return "Nothing was written and no effect was sent."
+	}
+	if proposal.IsMigration() {
+		return describeLandedMigrationParts(proposal)
 	}
 	parts := formatQuantity(int64(proposal.Series.LandedPartCount), "part")
 	if proposal.Series.LandedKeys != "" {
@@ -54,7 +59,7 @@ func DescribeRefusedWrites(proposal *model.Proposal) string {
 func formatSeriesProgress(proposal *model.Proposal) string {
 	if proposal.Series == nil {
 		return ""
-	} else if !proposal.HasLandedParts() || proposal.Rehearsal == nil {
+	} else if !proposal.HasLandedParts() || proposal.Rehearsal == nil || proposal.IsMigration() {
 		return ", not atomic"
 	}
 	return fmt.Sprintf(", not atomic: %s of %s in %s", humanize.Comma(proposal.Series.Landed.CountWrites()),
@@ -64,13 +69,13 @@ func formatSeriesProgress(proposal *model.Proposal) string {
 func formatListedState(proposal model.Proposal) string {
 	switch {
 	case proposal.HasLandedParts() && proposal.State == model.StateRefused:
-		return "refused (series, partly landed)"
+		return "refused (" + getSeriesNoun(&proposal) + ", partly landed)"
 	case proposal.Paused && proposal.Series != nil:
-		return string(proposal.State) + " (paused series, not atomic)"
+		return string(proposal.State) + " (paused " + getSeriesNoun(&proposal) + ", not atomic)"
 	case proposal.Paused:
 		return string(proposal.State) + " (paused)"
 	case proposal.Series != nil:
-		return string(proposal.State) + " (series, not atomic)"
+		return string(proposal.State) + " (" + getSeriesNoun(&proposal) + ", not atomic)"
 	case proposal.RevertedByID != "":
 		return "landed (undone)"
 	}

@@ -31,6 +31,8 @@ func listUndoFields(proposal *model.Proposal) (fields [][]string) {
 // writeUndoWarning warns if the proposal cannot be undone after its landing.
 func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	switch {
+	case proposal.IsMigration() || proposal.Strategy == model.StrategySchema:
+		fmt.Fprintln(output, "\nNo undo reverts a schema step. A migration's data change can be undone by the ID of its part.")
 	case proposal.Series != nil:
 		fmt.Fprintln(output, "\nA series can be undone only part by part.")
 	case proposal.Verdict != nil && proposal.Verdict.Refusal == nil && proposal.Verdict.Result != nil && !proposal.Verdict.Result.HasAllRows:

@@ -16,7 +16,6 @@ var displayCommands = []string{
 
 // commandRemedies has advice for the meta-commands that change what a script does.
 var commandRemedies = map[string]string{
-	"gset":    "keep the value in a temporary table or in a DO block's variable, so that the landing computes it again",
 	"gexec":   "use EXECUTE in a DO block",
 	"i":       "put the file's content in its place",
 	"ir":      "put the file's content in its place",
@@ -31,21 +30,25 @@ var commandRemedies = map[string]string{
 func (p *fileParser) extractSQL(script string) error {
 	var text strings.Builder
 	hasPendingSQL := false
+	scriptLength := 0
 	for segment := range psql.NewScanner(script).ListSegments {
 		switch segment.Kind {
 		case psql.SegmentData:
 			p.dataSegments = append(p.dataSegments, segment)
 			p.newlineOffsets = append(p.newlineOffsets, slices.Repeat([]int{text.Len() - 1}, psql.CountLineEndings(segment.Text))...)
 		case psql.SegmentCommand:
-			replacement := p.translateCommand(segment, hasPendingSQL)
+			replacement := p.translateCommand(segment, hasPendingSQL, text.Len())
+			p.results.tracker.AddSQL(replacement)
 			hasPendingSQL = hasPendingSQL && replacement != ";"
 			text.WriteString(replacement)
 		default:
 			if content := strings.TrimSpace(segment.Text); content != "" && !strings.HasPrefix(content, "--") && !strings.HasPrefix(content, "/*") {
 				hasPendingSQL = content != ";"
 			}
-			text.WriteString(segment.Text)
+			text.WriteString(p.results.translateSegment(segment, text.Len()))
 		}
+		scriptLength += len(segment.Text)
+		p.migration.trackOffsets(text.Len(), scriptLength)
 		if text.Len() > MaxSQLBytes {
 			return &Error{IsTooLarge: true, Message: fmt.Sprintf("the file's SQL is larger than the limit of %d bytes; load rows with COPY, whose data does not count", MaxSQLBytes)}
 		}
@@ -56,11 +59,14 @@ func (p *fileParser) extractSQL(script string) error {
 	return nil
 }
 
-// translateCommand returns the SQL that replaces a meta-command. hasPendingSQL is true inside a statement.
-func (p *fileParser) translateCommand(command psql.Segment, hasPendingSQL bool) string {
+// translateCommand returns the SQL that replaces a meta-command at offset. hasPendingSQL is true inside a statement.
+func (p *fileParser) translateCommand(command psql.Segment, hasPendingSQL bool, offset int) string {
 	switch name, arguments := command.GetCommand(); {
 	case name == "set" || name == "unset": // psql.Resolve has applied them.
 		p.transactions.trackAutocommit(command.Line, arguments)
+	case name == "gset":
+		p.addError(p.results.addAssignment(command, offset))
+		return ";"
 	case (name == "g" || name == "gx") && arguments == "":
 		if !hasPendingSQL {
 			p.addError(newError(command.Line, `\%s after a semicolon would repeat the previous statement; delete one of them, or write the statement again`, name))

@@ -132,7 +132,7 @@ func (d *definitions) recordWrite(relation *pg.RangeVar) {
 // checkEndOfFile rejects a new table without rows, and "DROP TABLE IF EXISTS t" unless the file creates t.
 func (d *definitions) checkEndOfFile() error {
 	if len(d.emptyTables) > 0 {
-		return newError(d.emptyTables[0].line, schemaChangeMessage)
+		return newError(d.emptyTables[0].line, schemaChangeMessage+migrationAdvice)
 	}
 	for _, drop := range d.pendingDrops {
 		if !d.isCreatedRelation(&pg.RangeVar{Schemaname: drop.schema, Relname: drop.name}) {

@@ -24,6 +24,7 @@ const (
 	directiveReverts   = "reverts"
 	directiveErasure   = "erasure"
 	directiveAccept    = "accept"
+	directiveMigration = "migration"
 
 	directiveSkipTrigger     = "skip-trigger"
 	directiveLockIndependent = "lock-independent"
@@ -33,7 +34,7 @@ const (
 
 var directiveNames = []string{
 	directiveTitle, directiveChange, directiveCheck, directiveEffect, directiveDrift, directiveOverwrite, directiveBatch, directiveTarget,
-	directiveReverts, directiveAccept, directiveLockIndependent, directiveSkipTrigger, directiveErasure,
+	directiveReverts, directiveAccept, directiveLockIndependent, directiveSkipTrigger, directiveErasure, directiveMigration,
 }
 
 // directive is a parsed directive. An ordinary comment has an empty name.

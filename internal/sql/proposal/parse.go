@@ -33,6 +33,8 @@ type fileParser struct {
 	acceptances  []acceptance
 	hasDrift     bool
 	validator    validator
+	migration    migrationParser
+	results      resultParser
 	// statefulCommitLine is the line of a COMMIT that would end some state of its transaction, or 0.
 	statefulCommitLine int
 	// committingProcedures names the procedures of the file that have an omitted COMMIT, or call such a procedure.
@@ -47,7 +49,7 @@ func Parse(source []byte) (*File, error) {
 	}
 	p := &fileParser{file: File{Drift: Drift{Percent: DefaultDriftPercent}}}
 	p.addError(p.parseScript(script.Text))
-	if len(p.errors) == 0 && len(p.file.Statements) == 0 {
+	if len(p.errors) == 0 && len(p.file.Statements) == 0 && p.file.Migration == nil {
 		p.addError(newError(0, "the file has no change statement"))
 	}
 	if len(p.errors) > 0 {
@@ -76,6 +78,8 @@ func (p *fileParser) parseScript(script string) error {
 	}
 	p.addError(p.checkOpenTransaction())
 	p.addError(p.applyUndoDirectives())
+	p.addError(p.finishMigration(script))
+	p.addError(p.results.checkEndOfFile())
 	return p.validator.checkEndOfFile()
 }
 
@@ -182,6 +186,8 @@ func (p *fileParser) splitSections() ([]section, error) {
 			err = p.addSkippedTrigger(found)
 		case directiveBatch:
 			err = p.setBatch(found)
+		case directiveMigration:
+			err = p.setMigration(found, token)
 		case directiveTarget:
 			err = p.addTarget(found)
 		case directiveReverts:
@@ -209,9 +215,9 @@ func (p *fileParser) parseSection(current section) error {
 			if len(p.file.Statements) >= MaxStatements {
 				return newError(p.getLine(statement.start), "the change has more than %d statements; use multi-row statements", MaxStatements)
 			}
-			statementCount := len(p.file.Statements)
-			p.addError(p.addStatement(statement))
-			p.trackTransactions(statement, len(p.file.Statements) > statementCount)
+			isExecuted, err := p.addChangeStatement(statement)
+			p.addError(err)
+			p.trackTransactions(statement, isExecuted)
 		}
 		return nil
 	case !isComplete:

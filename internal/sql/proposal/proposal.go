@@ -52,7 +52,7 @@ const (
 type File struct {
 	// Title is empty if the file has no title directive.
 	Title string
-	// Statements is the change. It has at least one element.
+	// Statements is the change. It is empty only in a migration.
 	Statements []Statement
 	Checks     []Check
 	Effects    []Effect
@@ -73,6 +73,8 @@ type File struct {
 	SkippedTriggers []SkippedTrigger
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
+	// Migration is nil unless the file has schema steps. The other fields then describe its data change.
+	Migration *Migration
 	// Notes says what was ignored or translated, in the order of the file.
 	Notes       []model.LineMessage
 	CopyTargets []CopyTarget

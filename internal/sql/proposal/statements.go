@@ -92,7 +92,7 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		isInternalDDL := statement.node.GetCopyStmt() != nil && strings.HasPrefix(sql, createTemporaryTablePrefix)
 		p.file.Statements = append(p.file.Statements, Statement{SQL: sql, Line: line, IsInternalDDL: isInternalDDL})
 	}
-	if len(texts) > 0 {
+	if len(texts) > 0 && !strings.HasPrefix(texts[0], resultBlockPrefix) {
 		p.file.Statements[len(p.file.Statements)-1].CreatedTableWrite = p.validator.findCreatedTableWrite(statement.node)
 	}
 	return err
@@ -103,6 +103,7 @@ func (p *fileParser) translateStatement(statement fileStatement, line int) ([]st
 		return p.translateCopy(copyStatement, line)
 	}
 	sql, commitLine := p.translateText(statement.node, statement.sql, statement.start)
+	block, usesResults := p.translateResults(fileStatement{node: statement.node, sql: sql, start: statement.start})
 	if sql != statement.sql {
 		translated, err := parseText(sql, statement.start)
 		if err != nil {
@@ -115,6 +116,9 @@ func (p *fileParser) translateStatement(statement fileStatement, line int) ([]st
 	}
 	if commitLine > 0 && p.validator.hasTransactionState {
 		return nil, newError(commitLine, statefulCommitMessage)
+	}
+	if usesResults {
+		return []string{block}, nil
 	}
 	return []string{statement.sql}, nil
 }

@@ -13,6 +13,7 @@ import (
 // removes what a script needs only when it runs beside others or in several.
 
 const (
+	beginNote  = "BEGIN is ignored: the whole proposal is one transaction."
 	commitNote = "COMMIT is ignored: the whole proposal is one transaction."
 	sleepNote  = "pg_sleep between batches is ignored: pgland paces the landing."
 	// emptyStatement replaces an omitted statement of a PL/pgSQL body.
@@ -31,7 +32,7 @@ func (p *fileParser) explainOmission(statement *pg.Node) string {
 	case *pg.TransactionStmt:
 		switch node.Kind {
 		case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
-			return selectMessage(!isReadOnly(node.Options), "BEGIN is ignored: the whole proposal is one transaction.")
+			return selectMessage(!isReadOnly(node.Options), beginNote)
 		case pg.TransactionStmtKind_TRANS_STMT_COMMIT:
 			return commitNote
 		case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg.TransactionStmtKind_TRANS_STMT_RELEASE:

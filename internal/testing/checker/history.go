@@ -26,6 +26,8 @@ type proposalRecord struct {
 	source   string
 	role     string
 	isSeries bool
+	// isSchemaStep is true for a part of a migration whose source is DDL.
+	isSchemaStep bool
 	// part is nil unless pgland generated the proposal for a series.
 	part *model.Part
 	// rehearsed is nil until a client has seen the rehearsal.
@@ -84,6 +86,7 @@ func (c *Checker) RecordProposal(source string, response *model.Proposal) {
 	record := c.history.proposals[response.ID]
 	record.source, record.role = source, response.Role
 	record.isSeries = response.Series != nil
+	record.isSchemaStep = response.Strategy == model.StrategySchema
 	record.part = response.Part
 	if c.config.ChecksDrift && record.rehearsed == nil && response.Rehearsal != nil && response.State != model.StateRefused {
 		record.rehearsed = newRehearsedCounts(response)

@@ -147,17 +147,24 @@ func (r *logReplayer) checkLanding(ctx context.Context, verdictRow commitlog.Row
 		}
 		record.source, record.role = proposal.Source, proposal.Role
 		record.isSeries = proposal.Series != nil
+		record.isSchemaStep = proposal.Strategy == model.StrategySchema
 		record.part = proposal.Part
 	}
 	if record.isSeries || verdictRow.GetColumn("transaction_id").IsNull {
-		r.checkSeriesVerdict(id, record.isSeries && strings.Contains(record.source, "pgland:batch"), changes)
+		hasDirective := strings.Contains(record.source, "pgland:batch") || strings.Contains(record.source, "pgland:migration")
+		r.checkSeriesVerdict(id, record.isSeries && hasDirective, changes)
 		return nil
 	} else if record.part != nil {
 		r.checkPart(record.part, changes)
 	}
-	outcome, err := r.model.CheckLanding(ctx, replay.Landing{
-		Source: record.source, Role: record.role, ExecutedAt: verdictRow.GetColumn("executed_at").Value, Changes: changes,
-	})
+	landing := replay.Landing{Source: record.source, Role: record.role, ExecutedAt: verdictRow.GetColumn("executed_at").Value, Changes: changes}
+	if record.isSchemaStep {
+		if len(changes) > 0 {
+			r.violations.addf(PromiseSerialResult, "the schema step %s committed with %d writes", id, len(changes))
+		}
+		return r.model.ApplySchemaStep(ctx, landing)
+	}
+	outcome, err := r.model.CheckLanding(ctx, landing)
 	if err != nil {
 		return fmt.Errorf("re-execute proposal %s: %w", id, err)
 	}

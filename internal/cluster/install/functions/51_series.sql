@@ -69,11 +69,12 @@ RETURN coalesce((SELECT part_number FROM pgland.proposals WHERE series_id = seri
                    AND (SELECT confirmed FROM pgland.verdicts WHERE proposal_id = id) ORDER BY part_number DESC LIMIT 1), 0);
 
 CREATE OR REPLACE FUNCTION pgland.get_landed_range(series text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT encrypted_range FROM pgland.proposals WHERE series_id = series AND state = 'landed' AND part_number = (SELECT pgland.count_landed_parts(series)));
+RETURN (SELECT encrypted_range FROM pgland.proposals WHERE series_id = series AND state = 'landed' AND NOT is_migration AND part_number = (SELECT pgland.count_landed_parts(series)));
 
 -- The result is a model.Series.
 CREATE OR REPLACE FUNCTION pgland.describe_series(series text) RETURNS jsonb LANGUAGE sql STABLE
-RETURN jsonb_build_object('landed_part_count', pgland.count_landed_parts(series), 'landed', jsonb_build_object(
+RETURN jsonb_build_object('landed_part_count', pgland.count_landed_parts(series),
+  'is_migration', (SELECT is_migration FROM pgland.proposals WHERE id = series), 'landed', jsonb_build_object(
   'tables', ARRAY(SELECT jsonb_build_object('table', target) || jsonb_object_agg(kind, count)
                   FROM pgland.series_counts WHERE series_id = series AND kind <> 'effects' GROUP BY target ORDER BY target),
   'effects', ARRAY(SELECT jsonb_build_object('destination', target, 'count', count)

@@ -84,7 +84,7 @@ function createFactsCard(proposal) {
     ["Acts for", proposal.acts_for],
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
-    ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series ? "" : " (predicted)"}`],
+    ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series || proposal.strategy === "schema" ? "" : " (predicted)"}`],
     ...listReferenceFacts(proposal),
     ...listHoldFacts(proposal),
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],

@@ -2,6 +2,7 @@
 
 import { createBadge, createCard, createTable, element, showOuterSpaces } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { describeMigrationScope } from "./migration.js";
 
 const operations = ["inserted", "updated", "deleted"];
 
@@ -30,10 +31,11 @@ export function summarizeResult(proposal) {
   const rowCount = countResultWrites(proposal.rehearsal.result);
   const effectCount = (effects ?? []).reduce((sum, { count, reused_count: reusedCount = 0 }) => sum + count - reusedCount, 0);
   const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
-    : proposal.series ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
+    : proposal.series && !proposal.series.is_migration ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
     : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
   const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
-  const undoWarning = proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
+  const undoWarning = proposal.series?.is_migration ? describeMigrationScope(proposal)
+    : proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
     : (tables ?? []).filter(({ samples, hidden_columns: hiddenColumns }) => (!samples || hiddenColumns) && !proposal.redacted).map(({ table }) =>
       ` Your role cannot read all of ${table}. Unless only triggers write it, an undo needs a role that can.`).join("");
@@ -138,7 +140,7 @@ export function createRowsCard(proposal) {
     hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, proposal.state === "refused" || proposal.series ? "All rows of the rehearsal" : "All rows")));
 }
 
-const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence" };
+const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence", schema_step: "schema change" };
 
 function createObjectReport({ kind, name, row_count: rowCount, next_value: nextValue }) {
   return element("div.item", element("h3", element("code", name), createBadge("neutral", objectChangeLabels[kind]),

@@ -2,29 +2,39 @@
 
 import { createCard, createProposalLink, createTable, element } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { createMigrationBanner, createMigrationCard } from "./migration.js";
 import { countResultWrites } from "./result.js";
 
 export function describeRefusedWrites({ series }) {
+  if (series?.is_migration && series.landed_part_count) {
+    return `The migration stays partly landed: ${formatQuantity(series.landed_part_count, "part")} committed.`;
+  }
   return series?.landed_part_count
     ? `The rows and effects of ${formatQuantity(series.landed_part_count, "part")}${series.landed_keys ? `, for ${series.landed_keys},` : ""} are committed.`
     : "Nothing was written and no effect was sent.";
 }
 
 export function describeSeriesProgress({ series, rehearsal }) {
-  return series && rehearsal && `${formatCount(countResultWrites(series.landed))} of ${formatQuantity(countResultWrites(rehearsal.result), "rehearsed write")} committed.`;
+  return series && !series.is_migration && rehearsal && `${formatCount(countResultWrites(series.landed))} of ${formatQuantity(countResultWrites(rehearsal.result), "rehearsed write")} committed.`;
 }
 
 export function createSeriesBanner({ series, part }) {
   if (part) {
     return element("div.banner.neutral", { id: "series" }, `Part ${part.number} of series `, createProposalLink(part.series_id), ", which is not atomic.");
   }
+  if (series?.is_migration) {
+    return createMigrationBanner();
+  }
   return series && element("div.banner.warning", { id: "series" }, element("strong", "A series is not atomic."),
     element("p", "Each range of keys commits separately, with its own checks and effects, and stays if a later one is refused."));
 }
 
-export function createSeriesCard({ id, series }) {
+export function createSeriesCard({ id, series, rehearsal }) {
   if (!series) {
     return undefined;
+  }
+  if (series.is_migration) {
+    return createMigrationCard({ id, series, rehearsal });
   }
   const createRow = (name, ...counts) => element("tr", element("td", element("code", name)), counts.map((count) => element("td", formatCount(count))));
   return createCard(`Committed so far: ${formatQuantity(series.landed_part_count, "part")}`,

@@ -73,6 +73,7 @@ type condition struct {
 type resolver struct {
 	options    Options
 	variables  variables
+	results    ResultTracker
 	output     strings.Builder
 	insertions []insertion
 	conditions []condition
@@ -121,13 +122,29 @@ func (r *resolver) addSegment(segment Segment, variableDepth int) error {
 		return r.addCommand(segment)
 	case segment.Kind == SegmentVariable:
 		return r.addVariable(segment, variableDepth)
+	case segment.Kind == SegmentData:
+		r.output.WriteString(segment.Text)
 	default:
+		r.results.AddSQL(segment.Text)
 		r.output.WriteString(segment.Text)
 	}
 	return nil
 }
 
+// addResultReference leaves a reference to a variable of \gset in the text.
+func (r *resolver) addResultReference(reference string) error {
+	if reference[1] == '{' {
+		return fmt.Errorf(`%.70s cannot test a variable that \gset computes again in the landing; use SQL or a DO block`, reference)
+	}
+	r.results.AddSQL(FormatPlaceholder(reference))
+	r.output.WriteString(reference)
+	return nil
+}
+
 func (r *resolver) addVariable(reference Segment, depth int) error {
+	if _, isResult := r.results.FindVariable(reference.Text); isResult {
+		return r.addResultReference(reference.Text)
+	}
 	text, isRaw := r.variables.substitute(reference.Text)
 	if err := cmp.Or(r.variables.checkReference(reference.Text), r.countExpansion(text)); err != nil {
 		return err
@@ -136,6 +153,7 @@ func (r *resolver) addVariable(reference Segment, depth int) error {
 		r.insertions = append(r.insertions, insertion{line: reference.Line, lineCount: lineCount})
 	}
 	if !isRaw {
+		r.results.AddSQL(text)
 		r.output.WriteString(text)
 		return nil
 	}
@@ -161,6 +179,9 @@ func (r *resolver) countExpansion(text string) error {
 
 func (r *resolver) addCommand(command Segment) error {
 	name, text := command.GetCommand()
+	if err := r.results.addCommand(name, text); err != nil {
+		return err
+	}
 	if strings.EqualFold(name, "copy") {
 		return r.addCopy(command, text)
 	}
@@ -258,7 +279,7 @@ func (r *resolver) addCopyOptions(options string, isInline bool) (encoding strin
 
 func (r *resolver) applyCondition(name, text string, line int) error {
 	arguments, err := r.variables.splitArguments(text)
-	if err != nil {
+	if err = cmp.Or(r.results.checkCommand(name, text), err); err != nil {
 		return err
 	}
 	if name == "if" {

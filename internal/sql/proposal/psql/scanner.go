@@ -115,7 +115,7 @@ func (s *Scanner) measureCommand() int {
 		length = len(s.rest)
 	}
 	switch name, arguments := (Segment{Text: s.rest[:length]}).GetCommand(); strings.ToLower(name) {
-	case "g", "gx":
+	case "g", "gx", "gset":
 		s.endStatement()
 	case "copy":
 		_, source, _ := splitCopyArguments(arguments)

@@ -115,7 +115,7 @@ func (d *Database) GetRoot(leaf string) string { return d.tables[leaf].Root }
 func (d *Database) addChange(target *batch, change commitlog.Change) error {
 	definition := d.tables[change.Table]
 	if definition == nil {
-		return fmt.Errorf("table %s did not exist at the start of the run; the checker does not follow schema changes", change.Table)
+		return fmt.Errorf("table %s did not exist at the start of the run; the checker follows only the schema steps of migrations", change.Table)
 	}
 	return target.add(definition, change)
 }

@@ -1,0 +1,96 @@
+package scheduler
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/migration"
+	"github.com/pgland/pgland/model"
+)
+
+// cleanupTimeout limits one try of a cleanup, which can wait for a customer's transaction. The leader repeats it.
+const cleanupTimeout = 20 * time.Second
+
+func (t *term) newSchemaLander() *migration.Lander {
+	return &migration.Lander{Pool: t.Pool, Fences: t.fences, Load: t.load, ContentionTimeout: t.Config.ContentionTimeout.Duration()}
+}
+
+// landSchemaStep takes a claimed schema step to its verdict.
+func (t *term) landSchemaStep(ctx context.Context, job store.Job) error {
+	failureCount := 0
+	request := migration.Request{Lease: job.Lease, Role: job.Role, ReportProgress: func(ctx context.Context, progress string, failed *model.Attempt) error {
+		if failed == nil { // A build can take longer than store.LandingTimeout.
+			return t.Store.SetSeriesProgress(ctx, job.Lease, progress, t.Config.RehearsedTimeout.Duration())
+		}
+		failureCount++
+		t.metrics.attempts.WithLabelValues(failed.Outcome).Inc()
+		update := store.Update{State: model.StateLanding, Progress: progress}
+		if failureCount <= alwaysRecordedAttempts || failureCount%recordedAttemptPeriod == 0 {
+			update.Attempts = []model.Attempt{*failed}
+		}
+		return t.Store.Update(ctx, job.Lease, update)
+	}}
+	err := json.Unmarshal([]byte(job.KeyRange), &request.Step)
+	if err == nil {
+		err = t.acquireSlot(ctx, t.connections.series, job)
+	}
+	if err != nil {
+		return err
+	}
+	defer t.connections.series.Release(1)
+	err = t.newSchemaLander().Land(ctx, request)
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if isRefusal {
+		refusal.Line = 0 // It refers to the migration's file.
+		if t.cleanUpSchemaStep(ctx, request) != nil {
+			refusal.Hint += " pgland is still removing the step's index or constraint."
+		}
+		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})
+	}
+	if err != nil {
+		return err
+	}
+	failpoint.Inject("schema_step_after_commit")
+	t.Logger.Info("schema step landed", "proposal", job.ProposalID)
+	_, err = t.Store.Confirm(ctx, job.ProposalID)
+	return err
+}
+
+func (t *term) cleanUpSchemaStep(ctx context.Context, request migration.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
+	return t.newSchemaLander().CleanUp(ctx, request)
+}
+
+// cleanUpRefusedSteps also covers the steps that were cancelled, or whose server died.
+func (t *term) cleanUpRefusedSteps(ctx context.Context) error {
+	cleanups, err := t.Store.ListSchemaCleanups(ctx)
+	if err == nil && len(cleanups) > 0 {
+		err = t.fences.WaitForSessionWatchdog(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, cleanup := range cleanups {
+		request := migration.Request{
+			Lease: store.Lease{ProposalID: cleanup.ProposalID}, Role: cleanup.Role,
+			ReportProgress: func(context.Context, string, *model.Attempt) error { return nil },
+		}
+		cleanupError := json.Unmarshal([]byte(cleanup.Step), &request.Step)
+		if cleanupError == nil {
+			cleanupError = t.cleanUpSchemaStep(ctx, request)
+		}
+		if cleanupError == nil {
+			cleanupError = t.Store.DeleteSchemaCleanup(ctx, cleanup.ProposalID)
+		}
+		if cleanupError != nil {
+			err = errors.Join(err, fmt.Errorf("proposal %s: %w", cleanup.ProposalID, cleanupError))
+		}
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package migration_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+func requireRefusal(t *testing.T, err error, reason model.Reason) *model.Refusal {
+	t.Helper()
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	require.True(t, isRefusal, "%v", err)
+	require.Equal(t, reason, refusal.Reason, refusal.Message)
+	return refusal
+}
+
+func TestRehearsalRefusesAStatementWithItsLine(t *testing.T) {
+	f := newFixture(t)
+	f.branch.Exec(t, `CREATE TABLE foreign_owned (id int); GRANT ALL ON foreign_owned TO app`)
+	initial := dumpDatabase(t, f.branch)
+	for sql, message := range map[string]string{
+		`ALTER TABLE accounts ADD token uuid DEFAULT gen_random_uuid()`: "volatile function gen_random_uuid",
+		`ALTER TABLE accounts ADD level positive DEFAULT 1`:             "would rewrite the table public.accounts",
+		`ALTER TABLE plans DROP CONSTRAINT plans_pkey`:                  "would remove plans_pkey",
+		`GRANT SELECT ON accounts TO PUBLIC`:                            "privileges on public.accounts",
+		`GRANT SELECT (balance) ON accounts TO PUBLIC`:                  "privileges on balance of public.accounts",
+		`ALTER TABLE foreign_owned ADD note text`:                       "must be owner",
+		`ALTER TABLE accounts ADD CHECK (balance < 0)`:                  "is violated by some row",
+	} {
+		_, err := f.newRehearser().Apply(t.Context(), f.parseMigration("\n"+sql).Before)
+		refusal, isRefusal := errors.AsType[*model.Refusal](err)
+		require.True(t, isRefusal, "%s: %v", sql, err)
+		require.Contains(t, refusal.Message, message)
+		require.Equal(t, 3, refusal.Line)
+	}
+	require.Equal(t, initial, dumpDatabase(t, f.branch))
+}
+
+func TestRehearsalRefusesStepsThatDifferFromTheStatement(t *testing.T) {
+	f := newFixture(t)
+	f.branch.Exec(t, `
+		CREATE FUNCTION react() RETURNS event_trigger LANGUAGE plpgsql SET event_triggers = off AS $$ BEGIN
+		  IF current_query() LIKE '%VALIDATE%' THEN ALTER TABLE public.plans ALTER name SET DEFAULT 'x'; END IF;
+		  IF TG_TAG = 'CREATE INDEX' THEN DELETE FROM public.events; END IF;
+		END $$ SECURITY DEFINER;
+		CREATE EVENT TRIGGER react ON ddl_command_end EXECUTE FUNCTION react()`)
+	_, err := f.newRehearser().Apply(t.Context(), f.parseMigration(`ALTER TABLE accounts ADD CHECK (balance > 0)`).Before)
+	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "another schema: name of public.plans")
+	_, err = f.newRehearser().Apply(t.Context(), f.parseMigration(`CREATE INDEX ON accounts (balance)`).Before)
+	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "it writes rows")
+}
+
+func TestFencedStatementsScanNoTable(t *testing.T) {
+	f := newFixture(t)
+	steps, err := f.newRehearser().Apply(t.Context(), f.parseMigration(`
+		ALTER TABLE accounts ADD code int UNIQUE CHECK (code > 0) REFERENCES plans, ALTER balance SET NOT NULL;
+		ALTER TABLE ledger ADD PRIMARY KEY (id, day), ADD FOREIGN KEY (account_id) REFERENCES accounts, ADD CHECK (amount > 0);
+		CREATE INDEX ON ledger (amount)`).Before)
+	require.NoError(t, err)
+	const countScansSQL = `SELECT sum(seq_scan + coalesce(idx_scan, 0))::int FROM pg_stat_xact_user_tables WHERE schemaname = 'public'`
+	runTransaction := func(statements []string) {
+		pgtest.Execute(t, f.admin, "BEGIN")
+		scanCount := pgtest.QueryValue[int](t, f.admin, countScansSQL)
+		pgtest.Execute(t, f.admin, strings.Join(statements, ";"))
+		require.Equal(t, scanCount, pgtest.QueryValue[int](t, f.admin, countScansSQL), statements)
+		pgtest.Execute(t, f.admin, "COMMIT")
+	}
+	for _, step := range steps {
+		for _, build := range step.Builds {
+			runTransaction(build.Add.Statements)
+			pgtest.Execute(t, f.admin, build.Scan)
+		}
+		runTransaction(step.Commit.Statements)
+	}
+}
+
+func TestRefusedStepLeavesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.primary.Exec(t, `INSERT INTO ledger VALUES (9, 9, 999, NULL); ALTER TABLE accounts ADD CONSTRAINT taken CHECK (id > 0) NOT VALID; CREATE INDEX taken ON plans (name)`)
+	initial := dumpDatabase(t, f.primary)
+	for sql, code := range map[string]string{
+		`ALTER TABLE ledger ALTER amount SET NOT NULL`:                        pgerrcode.CheckViolation,
+		`ALTER TABLE ledger ADD FOREIGN KEY (account_id) REFERENCES accounts`: pgerrcode.ForeignKeyViolation,
+		`ALTER TABLE ledger ADD UNIQUE (id, day)`:                             pgerrcode.UniqueViolation,
+		`ALTER TABLE accounts ADD CONSTRAINT taken CHECK (balance > 0)`:       pgerrcode.DuplicateObject,
+		`CREATE INDEX taken ON accounts (balance)`:                            pgerrcode.DuplicateTable,
+	} {
+		request := f.newRequest(f.planStep(sql))
+		require.Equal(t, code, requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonSQLError).SQLState, sql)
+		require.NoError(t, f.lander.CleanUp(t.Context(), request))
+		require.Equal(t, initial, dumpDatabase(t, f.primary), sql)
+		require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pg_index WHERE NOT indisvalid`), sql)
+	}
+	require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pgland.verdicts`))
+}
+
+func TestStepCommitsOnlyUnderItsLeaseAndOnlyOnce(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRequest(f.planStep(`ALTER TABLE accounts ADD CHECK (balance > 0)`))
+	outdated := request
+	outdated.Token = 0
+	require.ErrorIs(t, f.lander.Land(t.Context(), outdated), store.ErrLeaseLost)
+	require.NoError(t, f.lander.Land(t.Context(), request))
+	landed := dumpDatabase(t, f.primary)
+	require.NotContains(t, landed, "COMMENT ON CONSTRAINT")
+	require.NoError(t, f.lander.CleanUp(t.Context(), request))
+	require.Equal(t, landed, dumpDatabase(t, f.primary))
+	require.Equal(t, 1, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pgland.verdicts`))
+}
+
+func TestStepYieldsToACustomerBehindAReader(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRequest(f.planStep(`ALTER TABLE accounts ADD note text`))
+	reader := f.primary.Connect(t)
+	pgtest.Execute(t, reader, `BEGIN; SELECT FROM accounts`)
+	landed := make(chan error)
+	go func() { landed <- f.lander.Land(t.Context(), request) }()
+	pgtest.WaitUntilTrue(t, f.admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'accounts'::regclass AND NOT granted)`)
+	pgtest.Execute(t, f.admin, `UPDATE accounts SET balance = 1 WHERE id = 1`)
+	pgtest.Execute(t, reader, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, landed))
+}
+
+func TestScanIsCancelledWhileCustomersQueueForARow(t *testing.T) {
+	const waiterCount = 8
+	f := newFixture(t)
+	request := f.newRequest(f.planStep(`CREATE INDEX by_balance ON accounts (balance)`))
+	holder := f.primary.Connect(t) // The build waits for its transaction.
+	pgtest.Execute(t, holder, `BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1`)
+	details := make(chan string, 100)
+	request.ReportProgress = func(_ context.Context, _ string, failed *model.Attempt) error {
+		if failed != nil {
+			details <- failed.Detail
+		}
+		return nil
+	}
+	landed := make(chan error)
+	go func() { landed <- f.lander.Land(t.Context(), request) }()
+	const isBuildingSQL = `EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database())`
+	pgtest.WaitUntilTrue(t, f.admin, `SELECT `+isBuildingSQL)
+	var waiters sync.WaitGroup
+	var isStopped atomic.Bool
+	for range waiterCount {
+		waiter := f.primary.Connect(t)
+		waiters.Go(func() {
+			for !isStopped.Load() && t.Context().Err() == nil {
+				_, _ = waiter.Exec(t.Context(), `UPDATE plans SET name = name WHERE id = 1; SELECT pg_sleep(0.002)`)
+			}
+		})
+	}
+	pgtest.WaitUntilTrue(t, f.admin, `SELECT NOT `+isBuildingSQL)
+	pgtest.Execute(t, holder, `COMMIT`)
+	isStopped.Store(true)
+	waiters.Wait()
+	require.Contains(t, pgtest.ReceiveValue(t, details), "its scan was cancelled")
+	require.NoError(t, pgtest.ReceiveValue(t, landed))
+	require.Equal(t, "accounts_pkey by_balance", pgtest.QueryValue[string](t, f.admin,
+		`SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indrelid = 'accounts'::regclass`))
+}
+
+func TestOnlyANewRunnerSessionCanBecomeASchemaSession(t *testing.T) {
+	f := newFixture(t)
+	application := pgtest.Connect(t, f.primary.AppURL)
+	runner := pgtest.Connect(t, f.primary.RunnerURL)
+	_, err := application.Exec(t.Context(), `SELECT pgland.begin_schema_session($1)`, "secret")
+	require.Equal(t, pgerrcode.InsufficientPrivilege, sqlstate.GetCode(err))
+	_, err = application.Exec(t.Context(), `SELECT pgland.prepare_schema_verdict('secret', 'id', 1)`)
+	require.Equal(t, pgerrcode.InsufficientPrivilege, sqlstate.GetCode(err))
+	pgtest.Execute(t, runner, `BEGIN; SELECT pg_current_xact_id()`)
+	_, err = runner.Exec(t.Context(), `SELECT pgland.begin_schema_session($1)`, "secret")
+	require.Equal(t, pgerrcode.InsufficientPrivilege, sqlstate.GetCode(err))
+}

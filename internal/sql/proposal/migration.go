@@ -1,0 +1,248 @@
+package proposal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pgland/pgland/internal/sql/proposal/psql"
+	"github.com/pgland/pgland/internal/sql/schemastep"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+const (
+	// maxSchemaStatements limits the schema statements of a migration.
+	maxSchemaStatements = 200
+
+	migrationAdvice      = "; add the line `-- pgland:migration` to land this statement as a separate schema step, which makes the file not atomic"
+	migrationControlNote = "BEGIN and COMMIT are ignored: the data change is one transaction, and each schema step is another."
+)
+
+// Migration has the schema statements of a file with a migration directive. Before or After has at least one.
+type Migration struct {
+	Before, After []schemastep.Statement
+	// ChangeSource is the file without them and the directive, with the same line numbers.
+	// It is empty, and ChangeLine is 0, if the file has no data change.
+	ChangeSource string
+	ChangeLine   int
+}
+
+// textRange is a range of offsets in fileParser.text.
+type textRange struct{ start, end int }
+
+// migrationParser is the state for a migration directive.
+type migrationParser struct {
+	Migration
+	// directiveLine is 0 unless the file has the directive.
+	directiveLine int
+	removedRanges []textRange
+	anchors       []offsetAnchor
+	settings      []string
+	// searchPathLine is that of a statement of the change, other than SET, that mentions search_path, or 0.
+	searchPathLine int
+	// columnsWithoutDefault has those that the statements before the change have added.
+	columnsWithoutDefault []tableColumn
+}
+
+// offsetAnchor is a position from which the offsets in fileParser.text and in the script have another difference.
+type offsetAnchor struct{ textOffset, scriptOffset int }
+
+type tableColumn struct{ table, column string }
+
+func (p *fileParser) setMigration(found directive, token *syntax.Token) error {
+	if found.argument != "" {
+		return newError(found.line, "pgland:%s takes no argument, found %.80q", found.name, found.argument)
+	}
+	p.migration.directiveLine = found.line
+	p.migration.removedRanges = append(p.migration.removedRanges, textRange{int(token.Start), int(token.End)})
+	return nil
+}
+
+// addChangeStatement adds a statement of a change section. isExecuted is false if it was omitted.
+func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted bool, err error) {
+	isSchemaStep := p.isSchemaStep(statement.node)
+	if isSchemaStep && p.migration.directiveLine > 0 {
+		return true, p.addSchemaStatement(statement)
+	}
+	statementCount := len(p.file.Statements)
+	err = p.addStatement(statement)
+	fileError, isFileError := errors.AsType[*Error](err)
+	switch {
+	case !isFileError:
+	case p.migration.directiveLine > 0 && fileError.Message == schemaChangeMessage && statement.node.GetDoStmt() != nil:
+		fileError.Message = "a schema statement cannot be inside a DO block; write it as a statement of the file, with IF NOT EXISTS if you need that"
+	case p.migration.directiveLine > 0 && fileError.Message == schemaChangeMessage && schemastep.Validate(statement.node) != nil:
+		fileError.Message = schemastep.Validate(statement.node).Error()
+	case isSchemaStep && schemastep.Validate(statement.node) == nil:
+		fileError.Message += migrationAdvice
+	}
+	isExecuted = len(p.file.Statements) > statementCount
+	if isExecuted && err == nil && p.migration.directiveLine > 0 {
+		err = p.trackChangeStatement(statement)
+	}
+	return isExecuted, err
+}
+
+// isSchemaStep is false for a statement on a temporary table or a backup table, which is part of the data change.
+func (p *fileParser) isSchemaStep(statement *pg.Node) bool {
+	relation := schemastep.GetRelation(statement)
+	if comment := statement.GetCommentStmt(); comment != nil {
+		names := comment.Object.GetList().GetItems()
+		if comment.Objtype == pg.ObjectType_OBJECT_COLUMN {
+			names = names[:len(names)-1]
+		}
+		relation = convertToRelation(names)
+	}
+	return schemastep.IsSchemaStatement(statement) && (relation == nil || !hasTemporaryName(relation) && !p.validator.isCreatedRelation(relation))
+}
+
+func (p *fileParser) trackChangeStatement(statement fileStatement) error {
+	migration := &p.migration
+	line := p.getLine(statement.start)
+	if setting := statement.node.GetVariableSetStmt(); setting != nil {
+		// A step has several transactions.
+		setting = proto.CloneOf(setting)
+		setting.IsLocal = false
+		sql, err := syntax.FormatStatement(&pg.Node{Node: &pg.Node_VariableSetStmt{VariableSetStmt: setting}})
+		if err != nil {
+			return newError(line, "%v", err)
+		}
+		migration.settings = append(migration.settings, sql)
+		return nil
+	}
+	switch {
+	case statement.node.GetConstraintsSetStmt() != nil:
+		return nil
+	case len(migration.After) > 0:
+		return newError(migration.After[0].Line,
+			"this schema statement is between the statements of lines %d and %d, but the data change is one transaction; move it before or after the change, or split the file",
+			migration.ChangeLine, line)
+	case migration.ChangeLine == 0:
+		migration.ChangeLine = line
+	}
+	if strings.Contains(strings.ToLower(statement.sql), "search_path") {
+		migration.searchPathLine = line
+	}
+	return nil
+}
+
+func (p *fileParser) addSchemaStatement(statement fileStatement) error {
+	migration := &p.migration
+	line := p.getLine(statement.start)
+	err := schemastep.Validate(statement.node)
+	switch {
+	case err != nil:
+		return newError(line, "%v", err)
+	case len(migration.Before)+len(migration.After) == maxSchemaStatements:
+		return newError(line, "the file has more than %d schema statements", maxSchemaStatements)
+	case p.statefulCommitLine > 0:
+		line = p.statefulCommitLine
+		p.statefulCommitLine = 0
+		return newError(line, statefulCommitMessage)
+	case migration.searchPathLine > 0:
+		return newError(migration.searchPathLine, "this statement can change search_path, which the schema statement of line %d would not see; use SET search_path", line)
+	}
+	syntax.Walk(statement.node, func(node any) bool {
+		if message := p.validator.checkNode(node, validationContext{}); message != "" && err == nil {
+			err = newError(line, "%s", message)
+		}
+		return err == nil
+	})
+	added := schemastep.Statement{SQL: statement.sql, Line: line, Settings: slices.Clone(migration.settings)}
+	if migration.ChangeLine == 0 {
+		migration.Before = append(migration.Before, added)
+	} else {
+		migration.After = append(migration.After, added)
+	}
+	end := statement.start + len(statement.sql)
+	if rest, hasSemicolon := strings.CutPrefix(strings.TrimLeft(p.text[end:], " \t\r\n"), ";"); hasSemicolon {
+		end = len(p.text) - len(rest)
+	}
+	migration.removedRanges = append(migration.removedRanges, textRange{statement.start, end})
+	p.trackNullableColumns(statement.node.GetAlterTableStmt(), line)
+	return err
+}
+
+// trackNullableColumns adds a note if customers can insert NULL between a backfill and SET NOT NULL. A rehearsal has no customers.
+func (p *fileParser) trackNullableColumns(statement *pg.AlterTableStmt, line int) {
+	migration := &p.migration
+	for _, node := range statement.GetCmds() {
+		command := node.GetAlterTableCmd()
+		column := tableColumn{statement.Relation.Relname, command.Name}
+		switch isBeforeChange := migration.ChangeLine == 0; {
+		case isBeforeChange && command.Subtype == pg.AlterTableType_AT_AddColumn:
+			definition := command.Def.GetColumnDef()
+			isDefault := func(node *pg.Node) bool { return node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT }
+			if !slices.ContainsFunc(definition.Constraints, isDefault) {
+				migration.columnsWithoutDefault = append(migration.columnsWithoutDefault, tableColumn{column.table, definition.Colname})
+			}
+		case isBeforeChange && command.Subtype == pg.AlterTableType_AT_ColumnDefault:
+			migration.columnsWithoutDefault = slices.DeleteFunc(migration.columnsWithoutDefault, func(other tableColumn) bool { return other == column })
+		case command.Subtype == pg.AlterTableType_AT_SetNotNull && slices.Contains(migration.columnsWithoutDefault, column):
+			p.addNote(line, fmt.Sprintf("SET NOT NULL is refused if a customer inserts a row without %s.%s after the data change. Set its default before the change.", column.table, column.column))
+		}
+	}
+}
+
+// finishMigration sets File.Migration. A file without a schema statement is an ordinary proposal.
+func (p *fileParser) finishMigration(script string) error {
+	migration := &p.migration
+	switch {
+	case len(migration.Before)+len(migration.After) == 0:
+		return nil
+	case p.file.Batch != nil:
+		return newError(p.file.Batch.Line, "pgland:batch cannot be combined with pgland:migration; submit the series as its own file, with --after")
+	case p.file.RevertsID != "" || p.file.IsErasure:
+		return newError(migration.directiveLine, "pgland:migration cannot be combined with pgland:reverts or pgland:erasure; split the file")
+	case p.file.Drift.None:
+		return newError(migration.directiveLine, "pgland:migration cannot be combined with `pgland:drift none`; use `pgland:drift 0%%`")
+	case migration.ChangeLine == 0 && len(p.file.Checks)+len(p.file.Effects)+len(p.file.Targets) > 0:
+		return newError(migration.directiveLine, "the file has checks, effects or targets, but no data change to which they would belong")
+	case migration.ChangeLine > 0:
+		migration.ChangeSource = migration.removeRanges(script)
+	default:
+		p.file.Statements = nil
+	}
+	for index, note := range p.file.Notes {
+		if note.Message == commitNote || note.Message == beginNote {
+			p.file.Notes[index].Message = migrationControlNote
+		}
+	}
+	p.file.Migration = &migration.Migration
+	return nil
+}
+
+// trackOffsets is called after each segment of the script, with the lengths of fileParser.text and of the script so far.
+func (m *migrationParser) trackOffsets(textLength, scriptLength int) {
+	if m.convertOffset(textLength) != scriptLength {
+		m.anchors = append(m.anchors, offsetAnchor{textLength, scriptLength})
+	}
+}
+
+// convertOffset returns the script's offset for one in fileParser.text.
+func (m *migrationParser) convertOffset(offset int) int {
+	index := sort.Search(len(m.anchors), func(index int) bool { return m.anchors[index].textOffset > offset })
+	if index == 0 {
+		return offset
+	}
+	return m.anchors[index-1].scriptOffset + offset - m.anchors[index-1].textOffset
+}
+
+// removeRanges returns script without removedRanges, apart from their line endings.
+func (m *migrationParser) removeRanges(script string) string {
+	slices.SortFunc(m.removedRanges, func(left, right textRange) int { return left.start - right.start })
+	var result strings.Builder
+	position := 0
+	for _, removed := range m.removedRanges {
+		start := max(m.convertOffset(removed.start), position)
+		result.WriteString(script[position:start])
+		position = max(m.convertOffset(removed.end), position)
+		result.WriteString(strings.Repeat("\n", psql.CountLineEndings(script[start:position])))
+	}
+	return result.String() + script[position:]
+}

@@ -1,0 +1,174 @@
+package schemastep
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// ObjectKind is "relation", "column", "index", "type" or a value of pg_constraint.contype.
+type ObjectKind string
+
+const (
+	kindRelation   ObjectKind = "relation"
+	kindColumn     ObjectKind = "column"
+	kindIndex      ObjectKind = "index"
+	kindCheck      ObjectKind = "c"
+	kindForeignKey ObjectKind = "f"
+	kindUnique     ObjectKind = "u"
+	kindPrimaryKey ObjectKind = "p"
+	kindNotNull    ObjectKind = "n"
+)
+
+// Object is a row of [ObjectsQuery].
+type Object struct {
+	Kind ObjectKind
+	// OID is that of the table for a column.
+	OID uint32
+	// ParentOID is the index or constraint of a partitioned table to which this one is attached, or 0.
+	ParentOID uint32
+	TableOID  uint32
+	Schema    string
+	Table     string
+	Name      string
+	// IsPartitioned and FileNode are those of the table.
+	IsPartitioned bool
+	FileNode      uint32
+	IsNotNull     bool
+	// Definition is an SQL statement for an index.
+	Definition string
+	Privileges string
+	// Properties has the remaining state that pg_dump prints.
+	Properties string
+}
+
+// ObjectsQuery describes the application's schema.
+const ObjectsQuery = `
+	WITH schemas AS MATERIALIZED (SELECT oid, nspname FROM pg_catalog.pg_namespace WHERE pgland.is_user_schema(nspname)),
+	relations AS MATERIALIZED (
+	  SELECT c.*, nspname FROM pg_catalog.pg_class c JOIN schemas n ON n.oid = relnamespace WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'),
+	objects (kind, oid, parent_oid, table_oid, name, is_not_null, definition, privileges, properties) AS (
+	  SELECT 'relation', oid, 0::oid, oid, relname, false, relkind::text, relacl::text, concat_ws(' ', reloptions, reltablespace, relreplident) FROM relations
+	  UNION ALL
+	  SELECT 'column', attrelid, 0, attrelid, attname, attnotnull, pg_catalog.format_type(atttypid, atttypmod), attacl::text,
+	    concat_ws(' ', attnum, attcollation, attislocal, attinhcount, attidentity, attgenerated, attstorage, attcompression, atthasmissing, pg_catalog.pg_get_expr(adbin, adrelid))
+	  FROM relations r JOIN pg_catalog.pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+	  UNION ALL
+	  SELECT 'index', i.oid, inhparent, indrelid, i.relname, false, pg_catalog.pg_get_indexdef(i.oid), NULL, concat_ws(' ', indisvalid, indimmediate, i.reltablespace)
+	  FROM relations r JOIN pg_catalog.pg_index ON indrelid = r.oid JOIN pg_catalog.pg_class i ON i.oid = indexrelid LEFT JOIN pg_catalog.pg_inherits ON inhrelid = i.oid
+	  UNION ALL
+	  SELECT contype::text, c.oid, conparentid, conrelid, conname, false, pg_catalog.pg_get_constraintdef(c.oid), NULL,
+	    concat_ws(' ', convalidated, conislocal OR relispartition AND contype = 'n', coninhcount, pg_catalog.obj_description(c.oid, 'pg_constraint'))
+	  FROM relations r JOIN pg_catalog.pg_constraint c ON conrelid = r.oid
+	  -- A foreign key has such a row for each referenced partition.
+	  WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_constraint parent WHERE parent.oid = c.conparentid AND parent.conrelid = c.conrelid))
+	SELECT kind, o.oid, coalesce(parent_oid, 0), table_oid, nspname::text, relname::text, name::text, relkind = 'p', relfilenode, is_not_null, definition, coalesce(privileges, ''), properties
+	FROM objects o JOIN relations r ON r.oid = table_oid
+	UNION ALL
+	SELECT 'type', t.oid, 0, t.oid, nspname, typname, typname, false, 0, false,
+	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), ''
+	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype = 'e' OR typacl IS NOT NULL`
+
+// objectKey identifies an object in two executions, which assign different OIDs.
+type objectKey struct {
+	kind                ObjectKind
+	schema, table, name string
+}
+
+func (o Object) getKey() objectKey { return objectKey{o.Kind, o.Schema, o.Table, o.Name} }
+
+func (o Object) formatTable() string {
+	return syntax.QuoteIdentifier(o.Schema) + "." + syntax.QuoteIdentifier(o.Table)
+}
+
+func (o Object) describe() string {
+	if o.Name == o.Table {
+		return o.Schema + "." + o.Table
+	}
+	return fmt.Sprintf("%s of %s.%s", o.Name, o.Schema, o.Table)
+}
+
+func indexObjects(objects []Object) map[objectKey]Object {
+	indexed := make(map[objectKey]Object, len(objects))
+	for _, object := range objects {
+		indexed[object.getKey()] = object
+	}
+	return indexed
+}
+
+// FindDifference names an object that is not the same in expected and actual, apart from OIDs and files. It returns "" if there is none.
+func FindDifference(expected, actual []Object) string {
+	expectedByKey := indexObjects(expected)
+	actualByKey := indexObjects(actual)
+	for _, object := range slices.Concat(expected, actual) {
+		left := expectedByKey[object.getKey()].formatState()
+		right := actualByKey[object.getKey()].formatState()
+		if left != right {
+			return fmt.Sprintf("%s is %s, expected %s", object.describe(), right, left)
+		}
+	}
+	return ""
+}
+
+func (o Object) formatState() string {
+	if o.Kind == "" {
+		return "absent"
+	}
+	return fmt.Sprintf("%q (%s, not null %t, attached %t, privileges %q)", o.Definition, o.Properties, o.IsNotNull, o.ParentOID != 0, o.Privileges)
+}
+
+// Observation is the effect of a statement as written.
+type Observation struct {
+	// Initial precedes the file, Before the statement, and After follows it.
+	Initial, Before, After []Object
+	// TableOID is the table that [GetRelation] names, or 0.
+	TableOID uint32
+}
+
+// listAdded returns the objects that the statement has created, oldest first.
+func (o Observation) listAdded() (added []Object) {
+	before := indexObjects(o.Before)
+	for _, object := range o.After {
+		if before[object.getKey()].OID != object.OID {
+			added = append(added, object)
+		}
+	}
+	slices.SortStableFunc(added, func(left, right Object) int { return cmp.Compare(left.OID, right.OID) })
+	return added
+}
+
+// ListChangedTables returns the OIDs in current of the tables that differ from initial.
+func ListChangedTables(initial, current []Object) (oids []uint32) {
+	initialByKey := indexObjects(initial)
+	currentByKey := indexObjects(current)
+	for _, object := range slices.Concat(initial, current) {
+		if initialByKey[object.getKey()].formatState() != currentByKey[object.getKey()].formatState() {
+			oids = append(oids, object.TableOID)
+		}
+	}
+	return oids
+}
+
+// checkExistingObjects rejects a rewrite of a table, the removal of anything but a check, and a change of older objects' privileges.
+func (o Observation) checkExistingObjects() error {
+	after := indexObjects(o.After)
+	initial := indexObjects(o.Initial)
+	for _, object := range o.Before {
+		current, isPresent := after[object.getKey()]
+		_, isInitial := initial[object.getKey()]
+		switch {
+		case !isPresent || current.OID != object.OID:
+			isRenamedIndex := object.Kind == kindIndex && slices.ContainsFunc(o.After, func(other Object) bool { return other.OID == object.OID })
+			if object.Kind != kindCheck && object.Kind != kindNotNull && !isRenamedIndex {
+				return fmt.Errorf("it would remove %s, and a migration can drop only a CHECK constraint", object.describe())
+			}
+		case current.FileNode != object.FileNode:
+			return fmt.Errorf("it would rewrite the table %s.%s", object.Schema, object.Table)
+		case isInitial && current.Privileges != object.Privileges:
+			return fmt.Errorf("it would change the privileges on %s, which the file does not create", object.describe())
+		}
+	}
+	return nil
+}

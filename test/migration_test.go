@@ -1,0 +1,162 @@
+package test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/model"
+)
+
+// tierSource has seven parts.
+const tierSource = `-- pgland:migration
+CREATE TABLE tier_grants (id bigserial PRIMARY KEY, wallet_id int NOT NULL REFERENCES wallets);
+ALTER TABLE wallets ADD COLUMN tier text, ALTER tier SET DEFAULT 'basic';
+UPDATE wallets SET tier = 'gold', points = points + 1000000 WHERE id <= 2000;
+UPDATE wallets SET tier = 'basic' WHERE tier IS NULL;
+INSERT INTO tier_grants (wallet_id) VALUES (1), (2);
+ALTER TABLE wallets ALTER tier SET NOT NULL, ADD CHECK (tier <> '');
+CREATE INDEX ON wallets (tier);
+COMMENT ON COLUMN wallets.tier IS 'the plan';
+-- pgland:check has_tier
+SELECT id FROM pgland_new.wallets WHERE tier IS NULL;
+-- pgland:effect webhook
+SELECT wallet_id AS idempotency_key, '{}'::jsonb AS payload FROM pgland_new.tier_grants;
+`
+
+// leftoverCountSQL counts the indexes and constraints of steps that have not committed.
+const leftoverCountSQL = `(SELECT count(*) FROM pg_class WHERE relkind = 'i' AND relnamespace = 'public'::regnamespace AND relname LIKE 'pgland\_%')
+	+ (SELECT count(*) FROM pg_description WHERE classoid = 'pg_constraint'::regclass AND description LIKE 'pgland\_%')`
+
+// createOwnedWallets is createWallets for a table that the proposals' role owns.
+func (h *harness) createOwnedWallets() {
+	h.t.Helper()
+	h.createWallets()
+	h.execute(`DO $$ BEGIN EXECUTE format('ALTER TABLE wallets OWNER TO %1$I; GRANT CREATE ON SCHEMA public TO %1$I', (SELECT role_name FROM pgland.roles)); END $$`)
+}
+
+// startWalletTraffic updates wallets until stop is called, which returns the customer's errors that are not those of a lost connection.
+func (h *harness) startWalletTraffic() (stop func() []error) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	var group sync.WaitGroup
+	var failures []error
+	group.Go(func() {
+		for id := 0; clock.Sleep(ctx, 20*time.Millisecond) == nil; id++ {
+			// A commit that waits for standbys behind a partition would keep its lock on the table.
+			_, err := h.database.Exec(ctx, `UPDATE wallets SET points = points + 1 WHERE id = $1 RETURNING set_config('synchronous_commit', 'local', true)`, 1+id*7%seriesRowCount)
+			code := sqlstate.GetCode(err)
+			if code != "" && !pgerrcode.IsOperatorIntervention(code) && code != pgerrcode.ReadOnlySQLTransaction {
+				failures = append(failures, err)
+			}
+		}
+	})
+	stop = func() []error {
+		cancel()
+		group.Wait()
+		return failures
+	}
+	h.t.Cleanup(func() { stop() })
+	return stop
+}
+
+// The server dies after the first step's commit, and again between a step's validation and its
+// commit. That step then commits only on a primary that is cut off, and the failover discards it.
+func TestMigrationLandsEachPartOnceThroughCrashesAndAFailover(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	h.startChecker(singleProbe)
+	id := h.rehearse(tierSource)
+	require.Zero(t, h.queryInteger("SELECT count(to_regclass('tier_grants'))"))
+	stopTraffic := h.startWalletTraffic()
+	h.restartServer("schema_step_after_commit=kill")
+	landing := h.startLanding(tierSource, id)
+	h.waitForFailpoint()
+	require.EqualValues(t, 1, h.queryInteger("SELECT count(to_regclass('tier_grants'))"))
+
+	h.startServer(h.Servers[0], "schema_step_after_builds=kill")
+	h.waitForFailpoint()
+	require.EqualValues(t, 3, h.queryInteger("SELECT pgland.count_landed_parts($1)", id))
+	require.EqualValues(t, 1, h.queryInteger("SELECT "+leftoverCountSQL))
+
+	h.startServer(h.Servers[0], "schema_step_after_builds=stop")
+	h.waitForFailpoint()
+	primary := h.Nodes[0]
+	require.NoError(t, h.Partition([]string{primary.Name}, []string{h.Nodes[1].Name, h.Nodes[2].Name}))
+	require.NoError(t, h.Servers[0].Resume())
+	h.waitForSQL("SELECT true FROM pgland.proposals WHERE series_id = $1 AND part_number = 4 AND state = 'landed'", id)
+	require.NoError(t, primary.Kill(h.ctx))
+	require.NoError(t, h.Servers[0].Kill(h.ctx))
+	_, err := h.Failover(h.ctx)
+	require.NoError(t, err)
+	h.Heal()
+	h.database.Reset()
+	require.EqualValues(t, 1, h.queryInteger("SELECT "+leftoverCountSQL))
+	h.startServer(h.Servers[0])
+
+	landing.requireOutcome(t, "")
+	require.Empty(t, stopTraffic())
+	report := h.finishChecker()
+	require.NoError(t, report.Err())
+	require.Equal(t, 7, report.PartLandedCount)
+	require.Equal(t, 7, landing.proposal.Series.LandedPartCount)
+	require.Zero(t, h.queryInteger("SELECT "+leftoverCountSQL))
+	require.EqualValues(t, seriesRowCount, h.queryInteger("SELECT count(*) FROM wallets WHERE points / 1000000 = 1 AND tier = 'gold'"))
+	require.EqualValues(t, 2, h.queryInteger("SELECT count(*) FROM tier_grants"))
+	require.EqualValues(t, 1, h.queryInteger("SELECT count(*) FROM pg_attribute WHERE attrelid = 'wallets'::regclass AND attname = 'tier' AND attnotnull"))
+	require.EqualValues(t, 2, h.queryInteger("SELECT count(*) FROM pg_index WHERE indrelid = 'wallets'::regclass AND indisvalid"))
+	deliveries, err := h.api.ListDeliveries(h.ctx, client.DeliveryOptions{ProposalID: id})
+	require.NoError(t, err)
+	require.Len(t, deliveries.Deliveries, 2)
+}
+
+func TestStoppedMigrationKeepsItsLandedPartsAndRemovesTheRest(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+
+	// A customer inserts NULL after the backfill, while the server is stopped at that landing's commit.
+	rehearsed := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD tier text;\nUPDATE wallets SET tier = 'a';\nALTER TABLE wallets ALTER tier SET NOT NULL;")
+	require.Contains(t, rehearsed.Rehearsal.Result.Notes[0].Message, "Set its default before the change")
+	h.restartServer("landing_after_commit=kill")
+	_, err := h.api.RequestLanding(h.ctx, rehearsed.ID)
+	require.NoError(t, err)
+	h.waitForFailpoint()
+	h.execute("INSERT INTO wallets (id) VALUES (0)")
+	h.startServer(h.Servers[0])
+	refused := h.landWithReason(rehearsed.ID, model.ReasonSQLError)
+	require.Equal(t, 4, refused.Verdict.Refusal.Line)
+	require.Equal(t, 2, refused.Series.LandedPartCount)
+	h.execute("INSERT INTO wallets (id) VALUES (-1)")
+
+	// The data change is held to the rehearsal that was approved, not to that of its part.
+	id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD rank int;\nUPDATE wallets SET rank = 1 WHERE id <= 0;").ID
+	h.execute("INSERT INTO wallets (id) VALUES (-2), (-3)")
+	require.Equal(t, 1, h.landWithReason(id, model.ReasonDrift).Series.LandedPartCount)
+	id = h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD note text;\nUPDATE wallets SET status = 'closed' WHERE id = 1;").ID
+	h.execute("UPDATE wallets SET status = 'frozen' WHERE id = 1")
+	h.landWithReason(id, model.ReasonOverwrite)
+
+	// The index build waits for an open transaction when the migration is cancelled.
+	id = h.rehearseAfter("", "-- pgland:migration\nCREATE INDEX ON wallets (points);").ID
+	writer := h.lockRows("wallets WHERE id = 1")
+	_, err = writer.Exec(h.ctx, "UPDATE wallets SET points = 1 WHERE id = 1")
+	require.NoError(t, err)
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT " + leftoverCountSQL + " = 1")
+	cancelled, err := h.api.Cancel(h.ctx, id)
+	require.NoError(t, err)
+	require.Equal(t, model.ReasonCancelled, cancelled.Reason)
+	require.NoError(t, writer.Commit(h.ctx))
+	h.waitForSQL("SELECT NOT EXISTS (TABLE pgland.schema_cleanups)")
+	require.Zero(t, h.queryInteger("SELECT "+leftoverCountSQL))
+	require.EqualValues(t, 1, h.queryInteger("SELECT count(*) FROM pg_index WHERE indrelid = 'wallets'::regclass"))
+}
