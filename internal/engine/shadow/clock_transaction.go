@@ -21,7 +21,7 @@ import (
 
 const (
 	clockApplicationName = "pgland_shadow_clock"
-	// The simple protocol leaves no portal with a snapshot. The timeout outlasts a landing's deadline.
+	// The simple protocol leaves no portal with a snapshot. The timeout outlasts a landing's deadline, and a long copy renews it.
 	beginClockSQL = `SET idle_in_transaction_session_timeout = '2h'; SET transaction_timeout = 0; SET statement_timeout = 0;
 		SET client_connection_check_interval = 0; BEGIN`
 	requireClockSQL = `SELECT pgland_shadow.require_clock_transaction()`
@@ -51,9 +51,9 @@ func (c *clockTransaction) begin(ctx context.Context, stager *Stager) (err error
 	return c.connection.QueryRow(ctx, `SELECT now()`, pgx.QueryExecModeSimpleProtocol).Scan(&c.startedAt)
 }
 
-// isOpen waits for the last call of outlast, and then asks the database.
-func (c *clockTransaction) isOpen(ctx context.Context) bool {
-	if c.connection == nil {
+// isOpenSince reports whether the transaction began no later than stagedAt, and is still open. It first waits for the last call of outlast.
+func (c *clockTransaction) isOpenSince(ctx context.Context, stagedAt time.Time) bool {
+	if c.connection == nil || c.startedAt.After(stagedAt) {
 		return false
 	}
 	if c.pending != nil {
@@ -109,11 +109,11 @@ func (j *job) chooseClock(ctx context.Context) error {
 
 // verifyClock returns a *restartError if the job needs the clock transaction, and has lost it.
 func (j *job) verifyClock(ctx context.Context) error {
-	if !j.needsClock || (!j.clock.startedAt.After(j.now) && j.clock.isOpen(ctx)) {
+	if !j.needsClock || j.clock.isOpenSince(ctx, j.now) {
 		return nil
 	}
 	j.hasLostClock = true
-	return &restartError{cause: lostClockCause}
+	return &restartError{cause: lostClockCause, isInterruption: j.progress.survivesLostClock}
 }
 
 // extendClock makes the clock transaction outlast the landing's, in which batch runs.

@@ -17,14 +17,14 @@ func (j *job) readHoldEnd(ctx context.Context) (holdEnd, now time.Time, err erro
 	return holdEnd, now, err
 }
 
-// chooseStagedTime sets the value of now() for a new job, and verifies that of an adopted one.
+// chooseStagedTime sets the value of now() for a job that needs a new one, and otherwise verifies that of the adopted job.
 func (j *job) chooseStagedTime(ctx context.Context) error {
 	holdEnd, now, err := j.readHoldEnd(ctx)
 	if err != nil {
 		return err
 	}
-	if j.progress.isAdopted() {
-		staged := j.progress.now
+	staged := j.progress.now
+	if !j.needsNewTime(ctx) {
 		if staged.Before(holdEnd) || staged.After(now) && !staged.Equal(holdEnd) {
 			return &restartError{cause: "the landing's time has changed"}
 		}
@@ -35,6 +35,7 @@ func (j *job) chooseStagedTime(ctx context.Context) error {
 	if holdEnd.After(j.progress.now) {
 		j.progress.now = holdEnd
 	}
+	j.progress.hasNewTime = !j.progress.now.Equal(staged)
 	return err
 }
 

@@ -72,6 +72,7 @@ func (p *planner) addConstantInsert(ctx context.Context, added write, target *ta
 		return err
 	}
 	p.Add(traits)
+	p.stepTraits.Add(traits)
 	placed := placedWrite{placement: &placement{owner: p.chooseValuesUnit(target), mayGenerate: traits.GeneratesValues}, write: added, target: target, formatPrefix: formatNothing}
 	placed.statement, err = parseStatement(bound.SQL)
 	if err == nil {

@@ -287,7 +287,8 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 // for at most quickTimeout if j.hasAlternative.
 func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Duration, try func() (blocker string, err error)) error {
 	timeout := j.stager.Config.SnapshotTimeout.Duration()
-	if j.hasAlternative {
+	// A long copy that has begun is worth the whole wait.
+	if j.hasAlternative && (!j.progress.isLongCopy || j.rowCounts.snapshot == "") {
 		timeout = min(timeout, quickTimeout)
 	}
 	startedAt := time.Now()
@@ -352,9 +353,9 @@ func (j *job) hasLostSession(ctx context.Context) bool {
 }
 
 // isResumable is false if progress_J lacks a part of the job's state: a mirror's writes, or the rows for undo.
-// It is also false if the staged rows need a new time.
+// It is also false if the staged rows need a new time, and cannot get one.
 func (j *job) isResumable() bool {
-	return !j.mirror.isNeeded && j.canRestoreRows() && !j.hasLostClock
+	return !j.mirror.isNeeded && j.canRestoreRows() && (!j.hasLostClock || j.progress.survivesLostClock)
 }
 
 // close ends the job's sessions, and leaves its objects to the cleanup. The proposal's next start can

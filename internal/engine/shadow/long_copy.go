@@ -17,6 +17,7 @@ import (
 // A copy of very many rows takes minutes to hours. Such a job is a long copy, and differs from a short one as follows:
 //
 //  1. All its tables are logged, so a promoted standby has a consistent earlier state of the job, which is then adopted.
+//     restaging.go restores what only the sessions and the server had.
 //  2. Its copies have their indexes from the start, because a repair needs them and a build would hold one snapshot.
 //  3. It first counts the live rows in short transactions. See range_counts.go.
 //  4. It stages the ranges in passes. A round between two passes repairs the keys that are staged by then, and discards
@@ -62,7 +63,7 @@ func (j *job) fillLongCopies(ctx context.Context, limiter *throttle) error {
 		if err != nil {
 			return err
 		}
-		limiter.phase.Store(nil)
+		limiter.endPhase()
 	}
 	isStaged := make(chan struct{})
 	isVacuumed := make(chan struct{})
@@ -76,6 +77,9 @@ func (j *job) fillLongCopies(ctx context.Context, limiter *throttle) error {
 	})
 	group.Go(func() error {
 		err := j.stageRanges(groupContext, limiter)
+		if err == nil {
+			err = j.restageWrittenKeys(groupContext, limiter)
+		}
 		if err != nil {
 			return err
 		}

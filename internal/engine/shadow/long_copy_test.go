@@ -156,3 +156,50 @@ func TestLongCopyResumesOnAPromotedStandby(t *testing.T) {
 	assert.Equal(t, "5001 {0,1,3} 1", f.queryText(`SELECT concat_ws(' ', sum(points), array_agg(id ORDER BY id) FILTER (WHERE balance = 7),
 		(SELECT last_job_id FROM pgland_shadow.counter)) FROM accounts`))
 }
+
+// The job loses its clock transaction between two passes, and again before its swap.
+func TestLongCopyGetsANewTimeWithoutBeingRepeated(t *testing.T) {
+	t.Parallel()
+	const creditSQL = `WITH credited AS (UPDATE accounts SET status = 'closed' WHERE balance = 7 OR id % 20 = 0 RETURNING id)
+		INSERT INTO ledger (account_id, amount, kind) SELECT id, 5, 'credit' FROM credited;
+		-- pgland:effect webhook
+		SELECT 'last' AS idempotency_key, to_jsonb(min(updated_at)) AS payload FROM pgland_new.accounts`
+	for name, test := range map[string]struct {
+		source           string
+		expectedJobCount string
+	}{
+		"time in triggers and defaults": {creditSQL, "1"},
+		"time in a condition":           {strings.Replace(creditSQL, "balance = 7", "balance = 7 AND now() > '2000-01-01'", 1), "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "")
+			request := f.submit(test.source)
+			request.AuthorResult.HasAllRows = false
+			var lostAt string
+			loseClock := func() {
+				f.Exec(t, `SELECT pg_terminate_backend(pid, 60000)`+clockSessionSQL)
+				lostAt = f.queryText(`now()`)
+			}
+			passCount := 0
+			f.stager.MakeCopiesLong(1000, func() {
+				passCount++
+				if passCount == 1 {
+					f.write(`UPDATE accounts SET balance = 7 WHERE id = 1`)
+				}
+				if passCount == 2 {
+					loseClock()
+				}
+			})
+			current := f.stage(request)
+			if test.expectedJobCount == "1" {
+				f.beforeAttempt = loseClock
+			}
+			f.requireLanded(current)
+
+			assert.Equal(t, test.expectedJobCount, f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`))
+			assert.Equal(t, "t 251 251 251 t", f.queryText(`SELECT concat_ws(' ', executed_at > '`+lostAt+`',
+				(SELECT count(*) FROM accounts WHERE updated_at = executed_at), (SELECT count(*) FROM audit_log WHERE created_at = executed_at),
+				(SELECT count(*) FROM ledger WHERE kind = 'credit'), (SELECT (payload::jsonb #>> '{}')::timestamptz = executed_at FROM decrypted_effects)) FROM pgland.verdicts`))
+		})
+	}
+}

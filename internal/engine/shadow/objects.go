@@ -22,6 +22,7 @@ func (j *job) createObjects(ctx context.Context) error {
 	j.startOverloadWatch()
 	j.progress.hasHotRow = j.stager.Load.HasHotRow()
 	j.progress.isLongCopy = j.countCopiedRows() >= j.limits.minLongCopyRows
+	j.progress.survivesLostClock = j.survivesLostClock()
 	j.bindScripts()
 	err = j.createSequenceRanges(ctx)
 	if err == nil {

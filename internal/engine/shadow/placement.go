@@ -99,6 +99,7 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 		analyzed.traits.Add(traits)
 	}
 	p.Add(analyzed.traits)
+	p.stepTraits.Add(analyzed.traits)
 	tree, err := relational.Lower(analysis)
 	if err == nil {
 		analyzed.Division, err = relational.Divide(tree)

@@ -33,6 +33,8 @@ type plan struct {
 	// now is the transaction's time in every step.
 	now time.Time
 	routine.Traits
+	// stepTraits leaves out the triggers and the defaults.
+	stepTraits routine.Traits
 	// settings are those that the proposal has changed, by name.
 	settings map[string]string
 	// eagerSteps have a subquery that staging can evaluate for more rows than PostgreSQL does.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,16 +18,17 @@ import (
 
 // The kinds of rows in progress_J.
 const (
-	// progressStart has the transaction's time, needsAllLeaves, the plan's digest, hasHotRow and isLongCopy.
+	// progressStart has the transaction's time, needsAllLeaves, the plan's digest, hasHotRow, isLongCopy and survivesLostClock.
 	progressStart = "start"
 	// progressRange has the bounds of a staged range, and progressUnit follows the last of a unit.
 	progressRange = "range"
 	progressUnit  = "unit"
 	// progressRound has a value of job.repairedSnapshot.
 	progressRound = "round"
-	// progressCounts has a value of job.rowCounts, and the next two are from queueRowKeys. Only a long copy has them.
+	// progressCounts has a value of job.rowCounts, and restaging.go describes the next three. Only a long copy has them.
 	progressCounts      = "counts"
-	progressRows        = "rows"
+	progressWrittenKeys = "written keys"
+	progressTime        = "time"
 	progressConstantRow = "constant row"
 	// progressWrites and progressKeys have the hashes in a batchResult.
 	progressWrites = "writes"
@@ -41,17 +43,19 @@ type progress struct {
 	hasHotRow bool
 	// isLongCopy is true if long_copy.go applies.
 	isLongCopy bool
-	// isStaged, ranges and rowKeys are by the unit's number. Only a long copy adds its own ranges.
+	// survivesLostClock is true if restaging.go can give the job a new time. hasNewTime is true if this start has changed now.
+	survivesLostClock bool
+	hasNewTime        bool
+	// isStaged and ranges are by the unit's number. Only a long copy adds its own ranges.
 	isStaged map[int]bool
 	ranges   map[int][]keyRange
-	rowKeys  map[int][]string
 	// copiedRowCount and copiedBytes estimate the size of the copies at their adoption.
 	copiedRowCount int64
 	copiedBytes    int64
 }
 
 func newProgress() progress {
-	return progress{isStaged: map[int]bool{}, ranges: map[int][]keyRange{}, rowKeys: map[int][]string{}}
+	return progress{isStaged: map[int]bool{}, ranges: map[int][]keyRange{}}
 }
 
 func (p *progress) isAdopted() bool { return p.planDigest != "" }
@@ -75,7 +79,8 @@ func (j *job) adoptJob(ctx context.Context) error {
 	var kind string
 	var number int
 	var texts []*string
-	rows, _ := j.workers[0].GetConnection().Query(ctx, `SELECT kind, unit, texts FROM `+j.getProgressName()+` WHERE hashes IS NULL ORDER BY pgland_transaction_id`)
+	rows, _ := j.workers[0].GetConnection().Query(ctx, `SELECT kind, unit, texts FROM `+j.getProgressName()+
+		` WHERE hashes IS NULL AND kind <> $1 ORDER BY pgland_transaction_id`, progressWrittenKeys)
 	_, err = pgx.ForEachRow(rows, []any{&kind, &number, &texts}, func() error {
 		switch kind {
 		case progressStart:
@@ -83,6 +88,9 @@ func (j *job) adoptJob(ctx context.Context) error {
 			j.progress.planDigest = *texts[2]
 			j.progress.hasHotRow = len(texts) > 3 && *texts[3] == "true"
 			j.progress.isLongCopy = len(texts) > 4 && *texts[4] == "true"
+			j.progress.survivesLostClock = len(texts) > 5 && *texts[5] == "true"
+			fallthrough
+		case progressTime:
 			return j.progress.now.UnmarshalText([]byte(*texts[0]))
 		case progressRange:
 			j.progress.ranges[number] = append(j.progress.ranges[number], keyRange{texts[0], texts[1]})
@@ -93,10 +101,6 @@ func (j *job) adoptJob(ctx context.Context) error {
 		case progressCounts:
 			j.rowCounts = rowCounts{snapshot: *texts[0]}
 			return json.Unmarshal([]byte(*texts[1]), &j.rowCounts.differences)
-		case progressRows:
-			for _, key := range texts {
-				j.progress.rowKeys[number] = append(j.progress.rowKeys[number], *key)
-			}
 		}
 		return nil
 	})
@@ -112,7 +116,7 @@ func (j *job) adoptJob(ctx context.Context) error {
 		FROM pgland_shadow.relations JOIN pg_class ON oid = own_oid WHERE job_id = $1 AND kind = 'table'`, j.id).Scan(&j.progress.copiedRowCount, &j.progress.copiedBytes)
 }
 
-// computePlanDigest covers all that decides what the job's tables contain.
+// computePlanDigest covers all that decides what the job's tables contain, except the time in triggers and defaults.
 func (j *job) computePlanDigest() string {
 	statements := []string{fmt.Sprint(j.listSwappedOIDs(), j.settings, j.undefinedSettings), j.program.Catalog.SettingsDigest, j.settingValues}
 	for _, s := range j.scripts {
@@ -121,7 +125,8 @@ func (j *job) computePlanDigest() string {
 			statements = append(statements, step.sql)
 		}
 	}
-	return strconv.FormatUint(xxhash.Sum64String(fmt.Sprintf("%q", statements)), 10)
+	text := strings.ReplaceAll(fmt.Sprintf("%q", statements), j.now.UTC().Format(time.RFC3339Nano), "")
+	return strconv.FormatUint(xxhash.Sum64String(text), 10)
 }
 
 // recordStart follows the start of a new job's logs.
@@ -132,7 +137,7 @@ func (j *job) recordStart(ctx context.Context) error {
 	}
 	batch := j.beginBatch()
 	batch.queueProgress(progressStart, 0, new(j.now.Format(time.RFC3339Nano)), new(strconv.FormatBool(j.needsAllLeaves)), new(j.computePlanDigest()),
-		new(strconv.FormatBool(j.progress.hasHotRow)), new(strconv.FormatBool(j.progress.isLongCopy)))
+		new(strconv.FormatBool(j.progress.hasHotRow)), new(strconv.FormatBool(j.progress.isLongCopy)), new(strconv.FormatBool(j.progress.survivesLostClock)))
 	batch.queueProgress(progressRound, 0, &j.repairedSnapshot)
 	return batch.commit(ctx, j.workers[0])
 }
@@ -149,6 +154,7 @@ func (j *job) restoreTally(ctx context.Context) error {
 		return err
 	}
 	batch := j.beginBatch()
+	batch.queueNewTime()
 	batch.Queue(allowScansSQL, "on")
 	for _, s := range j.scripts {
 		batch.Queue(`SELECT pgland_transaction_id::text, kind, coalesce(table_oid, 0), coalesce(operation, 0), hashes FROM `+j.getProgressName()+

@@ -134,26 +134,19 @@ func (b *stagingBatch) queueRowQuery(s *script, sql string, result *batchResult)
 	})
 }
 
-// queueRowKeys makes a long copy record the keys of the batch's row writes. No repair covers the constant unit, so that records the writes.
-func (b *stagingBatch) queueRowKeys(s *script) {
-	if s.listRows == "" || !b.job.progress.isLongCopy || b.mode != modeStage {
-		return
+// queueConstantRows makes a long copy record the row writes of the constant unit s, which restaging.go cannot stage again.
+func (b *stagingBatch) queueConstantRows(s *script) {
+	if s.listRows != "" {
+		b.Queue(fmt.Sprintf(`INSERT INTO %s (unit, kind, texts) SELECT %d, '%s', ARRAY[table_oid::text, statement_position::text, new_row, %s] FROM (%s) q`,
+			b.job.getProgressName(), s.number, progressConstantRow, originColumn, s.listRows))
 	}
-	query := fmt.Sprintf(`'%s', array_agg(%s) FROM (%s) q HAVING count(*) > 0`, progressRows, originColumn, s.listRows)
-	if s.isConstant {
-		query = fmt.Sprintf(`'%s', ARRAY[table_oid::text, statement_position::text, new_row, %s] FROM (%s) q`, progressConstantRow, originColumn, s.listRows)
-	}
-	b.Queue(fmt.Sprintf(`INSERT INTO %s (unit, kind, texts) SELECT %d, %s`, b.job.getProgressName(), s.number, query))
 }
 
-// queueRowRestoration gives an adopted job the row writes of s, some of them only with the next round.
+// queueRowRestoration gives an adopted job those row writes.
 func (b *stagingBatch) queueRowRestoration(s *script) {
-	if len(b.job.progress.rowKeys[s.number]) > 0 {
-		b.Queue(s.deferKeys, b.job.progress.rowKeys[s.number])
-	}
 	if s.isConstant && s.listRows != "" {
-		b.queueRowQuery(s, fmt.Sprintf(`SELECT texts[1]::oid, texts[2]::integer, NULL::text, texts[3], true, texts[4] FROM %s WHERE kind = '%s' ORDER BY ctid`,
-			b.job.getProgressName(), progressConstantRow), b.addResult(s.unit))
+		b.queueRowQuery(s, fmt.Sprintf(`SELECT texts[1]::oid, texts[2]::integer, NULL::text, texts[3], true, texts[4] FROM %s WHERE kind = '%s' AND unit = %d ORDER BY ctid`,
+			b.job.getProgressName(), progressConstantRow, s.number), b.addResult(s.unit))
 	}
 }
 

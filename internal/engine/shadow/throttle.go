@@ -79,7 +79,7 @@ func (t *throttle) run(ctx context.Context) {
 		if pause != "" {
 			pace.StopCause = pause
 		}
-		if pace.StopCause == "" {
+		if pace.StopCause == "" && t.phase.Load() == nil {
 			activeTime += time.Since(polledAt)
 		}
 		polledAt = time.Now()
@@ -95,6 +95,9 @@ func (t *throttle) setPhase(phase string) {
 	t.phase.Store(&phase)
 	t.job.reportProgress(phase)
 }
+
+// endPhase makes the progress show the share again.
+func (t *throttle) endPhase() { t.phase.Store(nil) }
 
 func (t *throttle) describeProgress(activeTime time.Duration, stopCause, slowCause string) string {
 	stagedCount := float64(t.stagedRowCount.Load())
