@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,13 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// The server stops between two passes of a long copy, and the fault strikes there. One job must land the proposal.
+const touchWalletsSQL = `ALTER TABLE wallets ADD credited_at timestamptz;
+	CREATE FUNCTION touch_wallet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.credited_at := now(); RETURN NEW; END';
+	CREATE TRIGGER touch_wallet BEFORE UPDATE OF points ON wallets FOR EACH ROW EXECUTE FUNCTION touch_wallet();
+	ANALYZE wallets`
+
+// The server stops between two passes of a long copy, and the fault strikes there. One job must land the proposal, although
+// it has lost its clock transaction.
 func TestLongCopyResumesAfterEachFault(t *testing.T) {
 	t.Parallel()
 	const longCopyFailpoint = "shadow_long_copy=on"
@@ -34,7 +39,8 @@ func TestLongCopyResumesAfterEachFault(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h, stopCustomer := newShadowHarness(t, alwaysShadow)
-			source := fmt.Sprintf(addPointsFormat, 1)
+			h.execute(touchWalletsSQL)
+			const source = `UPDATE wallets SET points = points + 1 WHERE id % 4 = 0; INSERT INTO campaigns VALUES (1)`
 			id := h.rehearse(source)
 			h.restartServer(longCopyFailpoint, "shadow_after_pass=stop")
 			_, _ = h.api.RequestLanding(h.ctx, id) // startLanding repeats the request.
@@ -47,7 +53,8 @@ func TestLongCopyResumesAfterEachFault(t *testing.T) {
 			landing.requireOutcome(t, "")
 			require.Equal(t, model.StrategyShadow, landing.proposal.Strategy, "%+v", landing.proposal.Attempts)
 			require.EqualValues(t, 1, h.queryInteger(`SELECT last_job_id FROM pgland_shadow.counter`), "%+v", landing.proposal.Attempts)
-			require.EqualValues(t, walletCount, h.queryInteger(`SELECT count(*) FROM wallets WHERE points = 1`))
+			require.EqualValues(t, walletCount/4, h.queryInteger(`SELECT count(*) FROM wallets, pgland.verdicts
+				WHERE proposal_id = $1 AND points = 1 AND credited_at = executed_at`, id))
 			h.waitForShadowCleanup()
 			stopCustomer()
 			require.NoError(t, h.finishChecker().Err())

@@ -160,7 +160,8 @@ func TestLongCopyResumesOnAPromotedStandby(t *testing.T) {
 // The job loses its clock transaction between two passes, and again before its swap.
 func TestLongCopyGetsANewTimeWithoutBeingRepeated(t *testing.T) {
 	t.Parallel()
-	const creditSQL = `WITH credited AS (UPDATE accounts SET status = 'closed' WHERE balance = 7 OR id % 20 = 0 RETURNING id)
+	const creditSQL = `-- pgland:overwrite accounts.status
+		WITH credited AS (UPDATE accounts SET status = 'closed' WHERE balance = 7 OR id % 20 = 0 RETURNING id)
 		INSERT INTO ledger (account_id, amount, kind) SELECT id, 5, 'credit' FROM credited;
 		-- pgland:effect webhook
 		SELECT 'last' AS idempotency_key, to_jsonb(min(updated_at)) AS payload FROM pgland_new.accounts`
