@@ -38,8 +38,11 @@ func TestLongCopyResumesAfterEachFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h, stopCustomer := newShadowHarness(t, alwaysShadow)
-			h.execute(touchWalletsSQL)
+			h := newConfiguredHarness(t, alwaysShadow)
+			h.execute(walletsSQL + ";" + touchWalletsSQL)
+			require.NoError(t, h.Install(h.ctx))
+			h.startChecker(singleProbe)
+			stopCustomer := h.startWalletCustomer(t)
 			const source = `UPDATE wallets SET points = points + 1 WHERE id % 4 = 0; INSERT INTO campaigns VALUES (1)`
 			id := h.rehearse(source)
 			h.restartServer(longCopyFailpoint, "shadow_after_pass=stop")
