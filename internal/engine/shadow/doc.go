@@ -10,6 +10,8 @@
 // the landing's fence, which repairs the rest and exchanges the files of the live and
 // the shadow tables.
 //
+// long_copy.go has what differs for a copy of very many rows, and publications.go for a published table.
+//
 // Invariants:
 //
 //  1. Packages relational and routine have proven that a key's result depends only on that
@@ -20,6 +22,7 @@
 //     lookups, or a log has an entry that leads to it, from a transaction that is not
 //     visible in job.repairedSnapshot. Derived tables have logs too, and units form no
 //     cycle. The logs are transactional, so commit order and visibility order play no part.
+//     In a long copy, this applies only to the keys that are staged so far.
 //  3. The tally is set per key, never added to. A repair that is rolled back
 //     leaves its keys in the log, so the next one overwrites what it recorded.
 //  4. Only the swap changes what customers see, and it commits with the verdict.
