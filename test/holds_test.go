@@ -166,3 +166,34 @@ func TestShadowLandingCopiesDuringItsHoldAndUsesTheHoldsEnd(t *testing.T) {
 	require.EqualValues(t, walletCount+1, h.queryInteger("SELECT count(*) FROM wallets WHERE points = 1 AND credited_at = $1", landed.Verdict.ExecutedAt))
 	t.Log("now() follows the requested time by", landed.Verdict.ExecutedAt.Sub(landed.LandingTimes.At), "and the commit by", landed.Verdict.DecidedAt.Sub(landed.LandingTimes.At))
 }
+
+func TestSchemaStepCommitsNothingAfterAFreeze(t *testing.T) {
+	t.Parallel()
+	const (
+		constraintCountSQL = "SELECT count(*) FROM pg_constraint WHERE conrelid = 'wallets'::regclass AND contype = 'c'"
+		columnCountSQL     = "SELECT count(*) FROM pg_attribute WHERE attrelid = 'wallets'::regclass AND attname = 'tier'"
+	)
+	h := newHarness(t)
+	h.createOwnedWallets()
+	for statement, countSQL := range map[string]string{"ADD CHECK (points >= 0)": constraintCountSQL, "ADD COLUMN tier text": columnCountSQL} {
+		id := h.submitAs(h.GetToken(), client.Submission{Source: "-- pgland:migration\nALTER TABLE wallets " + statement})
+		holder, err := h.database.Begin(h.ctx)
+		require.NoError(t, err)
+		defer func() { _ = holder.Rollback(h.ctx) }()
+		_, err = holder.Exec(h.ctx, "LOCK wallets IN SHARE UPDATE EXCLUSIVE MODE")
+		require.NoError(t, err)
+		_, err = h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'wallets'::regclass AND NOT granted)")
+		frozen, err := h.api.Freeze(h.ctx, "incident")
+		require.NoError(t, err)
+		require.NoError(t, holder.Rollback(h.ctx))
+		h.waitForSQL(`SELECT count(held_since) = 2 FROM pgland.proposals WHERE $1 IN (id, series_id)`, id)
+		require.Zero(t, h.queryInteger(countSQL), statement)
+
+		_, err = h.api.Unfreeze(h.ctx, frozen.Freeze.ID, "resolved")
+		require.NoError(t, err)
+		h.landWithReason(id, "")
+		require.EqualValues(t, 1, h.queryInteger(countSQL), statement)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
-	"github.com/pgland/pgland/internal/control/auth"
 	"github.com/pgland/pgland/internal/dev/receiver"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -107,9 +106,7 @@ func (u *upgrade) readStoredRows(state releaseState) (rows string) {
 
 // rehearseAndApprove returns the ID of an approved proposal, or of one that its rehearsal refused.
 func (u *upgrade) rehearseAndApprove(title, source string) string {
-	token, err := auth.CreateToken(u.ctx, pgtest.Connect(u.t, u.GetDatabaseURL()), auth.TokenRequest{Principal: "grace", Kind: auth.KindPerson})
-	require.NoError(u.t, err)
-	reviewer, err := client.New(client.Config{URL: u.GetAPIURL(), Token: token.Secret})
+	reviewer, err := client.New(client.Config{URL: u.GetAPIURL(), Token: u.insertApproverToken()})
 	require.NoError(u.t, err)
 	defer reviewer.Close()
 	proposal, err := u.api.Rehearse(u.ctx, client.Submission{Source: "-- pgland:title " + title + "\n" + source}, nil)

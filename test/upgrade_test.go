@@ -17,7 +17,6 @@ import (
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
-	"github.com/pgland/pgland/internal/control/auth"
 	"github.com/pgland/pgland/internal/dev/devcluster/devclustertest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -75,6 +74,14 @@ func (u *upgrade) insertRows(table string, rows []byte) {
 
 func (u *upgrade) restoreToken() { u.insertRows("pgland.tokens", u.tokenRows) }
 
+// insertApproverToken uses only the columns of the old release.
+func (u *upgrade) insertApproverToken() (secret string) {
+	secret = "pgland_approver"
+	u.execute(`INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name, scopes)
+		VALUES ('approver', sha256('` + secret + `'), 'grace', 'person', 'app', '{read, submit, land, cancel, approve, resolve}')`)
+	return secret
+}
+
 func (u *upgrade) setExecutable(path string) {
 	require.NoError(u.t, os.Remove(u.GetOptions().Executable))
 	require.NoError(u.t, os.Symlink(path, u.GetOptions().Executable))
@@ -113,8 +120,7 @@ func TestUpgradeOfASavedRelease(t *testing.T) {
 		u.insertRows(table, state.Tables[table])
 	}
 	// An open proposal's approval counts only while its approver has a token from before it.
-	_, err = auth.CreateToken(u.ctx, pgtest.Connect(t, u.GetDatabaseURL()), auth.TokenRequest{Principal: "grace", Kind: auth.KindPerson})
-	require.NoError(t, err)
+	u.insertApproverToken()
 	u.execute(`UPDATE pgland.tokens SET created_at = (SELECT min(approved_at) FROM pgland.approvals) WHERE principal = 'grace'`)
 	// The saved times and log positions are from another day and another cluster.
 	u.execute(`UPDATE pgland.proposals SET deadline = now() + interval '1 hour', min_lsn = pg_current_wal_insert_lsn();

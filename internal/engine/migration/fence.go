@@ -44,8 +44,12 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 			}
 		}
 		guard.SetActivity("changing the schema")
-		if isLast {
-			_, err := connection.Exec(ctx, `SELECT pgland.prepare_schema_verdict($1, $2, $3)`, w.session.secret, w.ProposalID, w.Token)
+		if !w.isCleanup {
+			preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
+			if isLast {
+				preparation = `SELECT pgland.prepare_schema_verdict($1, $2, $3)`
+			}
+			_, err := connection.Exec(ctx, preparation, w.session.secret, w.ProposalID, w.Token)
 			if err != nil {
 				return err
 			}

@@ -51,6 +51,8 @@ type stepWorker struct {
 	Request
 	lander  *Lander
 	session *session
+	// isCleanup is true for the removal of builds, which needs no lease and which no hold delays.
+	isCleanup bool
 }
 
 // Land commits the step with its verdict, which the caller confirms. After a *model.Refusal the caller calls [Lander.CleanUp].
@@ -64,7 +66,7 @@ func (l *Lander) CleanUp(ctx context.Context, request Request) error {
 	if len(request.Step.Builds) == 0 {
 		return nil
 	}
-	worker := &stepWorker{Request: request, lander: l}
+	worker := &stepWorker{Request: request, lander: l, isCleanup: true}
 	return worker.repeat(ctx, "undo the attempt to "+request.Step.Description, func(ctx context.Context) error {
 		return worker.newBuilder().dropBuilds(ctx, request.Step)
 	})
@@ -81,8 +83,11 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 		}
 		startedAt := time.Now()
 		err = translateError(attempt(ctx), w.Step.Line, "the step to "+activity)
+		if sqlstate.GetCode(err) == sqlstate.LeaseLost {
+			return store.ErrLeaseLost
+		}
 		_, isRefusal := errors.AsType[*model.Refusal](err)
-		if err == nil || isRefusal || ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
+		if err == nil || isRefusal || sqlstate.GetCode(err) == sqlstate.Held || ctx.Err() != nil || errors.Is(err, store.ErrLeaseLost) {
 			return err
 		}
 		failed := &model.Attempt{
@@ -198,11 +203,7 @@ func (w *stepWorker) attemptStep(ctx context.Context) error {
 	if len(w.Step.Builds) > 0 {
 		failpoint.Inject("schema_step_after_builds")
 	}
-	err = w.runFence(ctx, w.Step.Commit, true)
-	if sqlstate.GetCode(err) == sqlstate.LeaseLost {
-		return store.ErrLeaseLost
-	}
-	return err
+	return w.runFence(ctx, w.Step.Commit, true)
 }
 
 // guardScan cancels scan if customers fall behind, and then waits until they have caught up.

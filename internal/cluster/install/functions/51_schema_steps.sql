@@ -21,6 +21,20 @@ BEGIN
   END IF;
 END $$;
 
+-- Precedes the fence in each earlier transaction of a step. It locks the row that a freeze waits for: see 50_holds.sql.
+CREATE OR REPLACE FUNCTION pgland.prepare_schema_build(secret text, proposal text, token bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.require_schema_secret(secret);
+  PERFORM FROM pgland.proposals WHERE id = proposal AND lease_token = token AND state IN ('sealing', 'landing') FOR NO KEY UPDATE;
+  IF NOT FOUND THEN
+    RAISE 'lease % on proposal % is no longer held', token, proposal USING ERRCODE = 'PL001';
+  END IF;
+  IF (SELECT hold IS NOT NULL FROM pgland.find_hold(proposal, clock_timestamp())) THEN
+    RAISE 'the policy does not allow proposal % to land now', proposal USING ERRCODE = 'PL006';
+  END IF;
+END $$;
+
 -- Precedes the fence in the last transaction of a schema step.
 CREATE OR REPLACE FUNCTION pgland.prepare_schema_verdict(secret text, proposal text, token bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
