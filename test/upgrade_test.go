@@ -78,7 +78,7 @@ func (u *upgrade) restoreToken() { u.insertRows("pgland.tokens", u.tokenRows) }
 func (u *upgrade) insertApproverToken() (secret string) {
 	secret = "pgland_approver"
 	u.execute(`INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name, scopes)
-		VALUES ('approver', sha256('` + secret + `'), 'grace', 'person', 'app', '{read, submit, land, cancel, approve, resolve}')`)
+		VALUES ('approver', sha256('` + secret + `'), 'grace', 'person', 'app', '{read, submit, land, cancel, approve, resolve}') ON CONFLICT DO NOTHING`)
 	return secret
 }
 
@@ -191,6 +191,9 @@ func (u *upgrade) verifyUpgrade(state releaseState) {
 		actual, err := u.api.GetProposal(u.ctx, state.Proposals[title].ID)
 		require.NoError(t, err)
 		actual.Deadline = state.Proposals[title].Deadline // The saved one has passed.
+		if saved := state.Proposals[title].Approval; saved != nil && saved.Approver != "" {
+			saved.Approvers = []string{saved.Approver} // The old release lacks this field.
+		}
 		assert.JSONEq(t, encodeJSON(t, state.Proposals[title]), encodeJSON(t, actual), title)
 	}
 	u.landRehearsedConstant(state.Proposals["rehearsed"].ID)
