@@ -56,9 +56,14 @@ type openFence struct {
 	turn              *fenceTurn
 	finishObservation func()
 	timeout           time.Duration
+	isExclusive       bool
 	// startedAt is on the database's clock.
 	startedAt time.Time
+	// blockingSince is a later time if no customer can have waited for the fence before it, and otherwise zero.
+	blockingSince time.Time
 }
+
+func (f *openFence) getChargeStart() time.Time { return cmp.Or(f.blockingSince, f.startedAt) }
 
 // begin starts the transaction, and takes the lock that the watchdog waits for.
 func (g *Guard) begin(ctx context.Context, transaction Transaction) error {
@@ -109,7 +114,7 @@ func (g *Guard) StartFence(ctx context.Context, batch *pgx.Batch, fence Fence) e
 	if err != nil {
 		return err
 	}
-	current := &openFence{turn: turn, finishObservation: func() {}, timeout: g.timeout}
+	current := &openFence{turn: turn, finishObservation: func() {}, timeout: g.timeout, isExclusive: fence.IsExclusive}
 	if fence.IsRelaxed {
 		current.timeout *= relaxedFenceFactor
 	}
@@ -153,7 +158,7 @@ func (g *Guard) QueueCommit(batch *pgx.Batch) {
 	batch.Queue(`SELECT pg_catalog.to_json(pgland.finish_fence($1))`, g.watchKey).QueryRow(func(row pgx.Row) error {
 		var endedAt time.Time
 		err := row.Scan(&endedAt)
-		current.turn.measuredDuration = endedAt.Sub(current.startedAt)
+		current.turn.measuredDuration = endedAt.Sub(current.getChargeStart())
 		return err
 	})
 	batch.Queue(`COMMIT`)

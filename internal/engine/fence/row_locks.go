@@ -89,6 +89,11 @@ func IsBusy(rows []RowLock) bool {
 	return writeRate >= chargedWriteRate
 }
 
+// hasOneAwaitedRow reports whether customers can wait for only one of rows. A fence locks that one last.
+func hasOneAwaitedRow(rows []RowLock) bool {
+	return len(slices.DeleteFunc(slices.Clone(rows), RowLock.isQuiet)) == 1
+}
+
 // getLockTimeout returns the time for all waits for locks. After a longer wait the
 // work would meet the deadline, which costs the session. With busy rows, so would
 // a wait under a relaxed deadline, because customers are waiting too.
@@ -133,12 +138,13 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 	for _, group := range groups {
 		subjects = append(subjects, "rows of "+group[0].TableName)
 	}
-	sql := `SELECT pgland.lock_rows($1, $2, $3), NULL`
+	sql := `SELECT pgland.lock_rows($1, $2, $3), pg_catalog.to_json(pg_catalog.clock_timestamp())`
+	closingColumn := ", NULL"
 	if locks.ClosesGate && locks.UsesBarrier {
-		sql = `SELECT pgland.lock_rows($1, $2, $3), pgland.close_barrier($1)`
+		closingColumn = `, pgland.close_barrier($1)`
 		subjects = append(subjects, "the barrier")
 	} else if locks.ClosesGate {
-		sql = `SELECT pgland.lock_rows($1, $2, $3), pgland.close_gate($1)`
+		closingColumn = `, pgland.close_gate($1)`
 		subjects = append(subjects, "the gate")
 	}
 	if len(subjects) == 0 {
@@ -154,12 +160,16 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 		defer g.queueRowLockEnd(batch)
 	}
 	batch.Queue(fmt.Sprintf("SET LOCAL statement_timeout = %d", timeout.Milliseconds()))
-	batch.Queue(sql, locks.Secret, formatRowGroups(groups), spinTime).QueryRow(func(row pgx.Row) error {
+	batch.Queue(sql+closingColumn, locks.Secret, formatRowGroups(groups), spinTime).QueryRow(func(row pgx.Row) error {
 		var lockedCounts []int
-		err := row.Scan(&lockedCounts, nil)
+		var lockedAt time.Time
+		err := row.Scan(&lockedCounts, &lockedAt, nil)
 		if err != nil {
 			g.runner.lockOrder.Store(uint32(order) + 1)
 			return err
+		}
+		if g.fence != nil && !g.fence.isExclusive && !g.hasTries && hasOneAwaitedRow(locks.Rows) {
+			g.fence.blockingSince = lockedAt
 		}
 		for index, group := range groups {
 			if group[0].IsRequired && lockedCounts[index] != len(group) {

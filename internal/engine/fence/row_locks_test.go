@@ -190,3 +190,33 @@ func TestRowLocksOpenOnlyThePartitionsOfTheirKeys(t *testing.T) {
 	assert.Equal(t, []string{"events_low", "events_quoted"}, pgtest.QueryValue[[]string](t, connection, `
 		SELECT array_agg(DISTINCT relname::text) FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND relkind = 'r' AND relispartition`))
 }
+
+func TestWaitForTheOnlyBusyRowIsNotCharged(t *testing.T) {
+	f := newFixture(t)
+	for expectsCharge, writeRates := range map[bool][]float64{false: {1000, 0}, true: {1000, 1000}} {
+		rows := f.listAccountLocks(writeRates...)
+		holder := pgtest.Connect(t, f.AppURL)
+		pgtest.Execute(t, holder, `BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1`)
+		observer := f.Connect(t)
+		var release sync.WaitGroup
+		var releasedAt time.Time
+		release.Go(func() {
+			// The fence names the holder by these advisory locks once it has tried the row.
+			pgtest.WaitUntilTrue(t, observer, fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND classid IN (1885826150, 1885826151))`, f.connection.PgConn().PID()))
+			releasedAt = pgtest.QueryValue[time.Time](t, holder, `SELECT clock_timestamp()`)
+			pgtest.Execute(t, holder, `COMMIT`)
+		})
+		var chargedSince time.Time
+		require.NoError(t, f.run(func(ctx context.Context, guard *fence.Guard) error {
+			batch := &pgx.Batch{}
+			require.NoError(t, guard.StartFence(ctx, batch, fence.Fence{IsCharged: true}))
+			guard.QueueLocks(batch, fence.Locks{Secret: secret, Rows: rows})
+			guard.QueueCommit(batch)
+			err := f.connection.SendBatch(ctx, batch).Close()
+			chargedSince = guard.GetChargeStart()
+			return err
+		}))
+		release.Wait()
+		assert.Equal(t, expectsCharge, chargedSince.Before(releasedAt), writeRates)
+	}
+}
