@@ -8,7 +8,7 @@ DECLARE
 BEGIN
   PERFORM pgland.begin_execution(secret, watch_key), pgland.prepare_deferred_triggers();
   PERFORM pgland.get_object_version('{}'), pgland.audit_schema(NULL, NULL, NULL), pgland.find_due_deadlock_check('1s', '0');
-  PERFORM pgland.start_fence(0), pgland.lock_rows(secret, no_rows, '0'), pgland.run_deferred_triggers(), pgland.can_read_table(0);
+  PERFORM pgland.start_fence(0), pgland.lock_rows(secret, no_rows, '0'), pgland.run_deferred_triggers(), pgland.can_role_read_table(0, 0);
   PERFORM pgland.count_captured_rows(secret, 0), pgland.list_captured_rows(secret, 0, 0, '{}', '{}', '{}', NULL);
   PERFORM pgland.insert_effects(secret, missing_id, '', '{}', '{}'), pgland.insert_row_chunk(secret, missing_id, 1, '');
   PERFORM pgland.reject_late_writes(), pgland.finish_fence(watch_key);
