@@ -88,6 +88,11 @@ func (f *follower) getBacklogBytes() int64 {
 	return int64(end.LSN) - int64(f.neededLSN.Load())
 }
 
+// estimateBacklogBytes also counts the WAL that a restarted host has yet to receive.
+func (f *follower) estimateBacklogBytes() int64 {
+	return max(f.getBacklogBytes(), int64(f.source.flushLSN)-int64(f.neededLSN.Load()))
+}
+
 // getStepBytes returns the most WAL that the working copy replays before its next
 // snapshot. It keeps a duplicate of that WAL, and only a snapshot releases any.
 func (f *follower) getStepBytes() wal.LSN {

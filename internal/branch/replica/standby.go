@@ -72,7 +72,7 @@ func (f *follower) startStandby(ctx context.Context, options standbyOptions) (*s
 		arguments = []string{"-b"}
 		settings["checkpoint_completion_target"] = "0"
 	}
-	bufferBytes := cmp.Or(f.options.ReplayBufferBytes, f.tuning.replayBufferBytes)
+	bufferBytes := cmp.Or(f.options.ReplayBufferBytes, f.tuning.getReplayBufferBytes(f.estimateBacklogBytes()))
 	if options.isWorkingCopy || (isStreaming && bufferBytes > f.options.BranchBufferBytes) {
 		settings["shared_buffers"] = fmt.Sprintf("%dB", bufferBytes)
 	}
