@@ -197,3 +197,29 @@ func TestSchemaStepCommitsNothingAfterAFreeze(t *testing.T) {
 		require.EqualValues(t, 1, h.queryInteger(countSQL), statement)
 	}
 }
+
+func TestFreezeEndsAConcurrentIndexBuildBeforeItReturns(t *testing.T) {
+	t.Parallel()
+	const validIndexCountSQL = "SELECT count(*) FROM pg_index WHERE indrelid = 'wallets'::regclass AND indisvalid AND NOT indisprimary"
+	h := newHarness(t)
+	h.createOwnedWallets()
+	id := h.submitAs(h.GetToken(), client.Submission{Source: "-- pgland:migration\nCREATE INDEX ON wallets (points)"})
+	writer := h.lockRows("wallets WHERE id = 1")
+	_, err := writer.Exec(h.ctx, "UPDATE wallets SET points = 1 WHERE id = 1")
+	require.NoError(t, err)
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase LIKE 'waiting for writers%')")
+	frozen, err := h.api.Freeze(h.ctx, "incident")
+	require.NoError(t, err)
+	require.Zero(t, h.queryInteger("SELECT count(*) FROM pg_stat_progress_create_index"))
+	require.NoError(t, writer.Commit(h.ctx))
+	h.waitForSQL(`SELECT count(held_since) = 2 FROM pgland.proposals WHERE $1 IN (id, series_id)`, id)
+	require.Zero(t, h.queryInteger(validIndexCountSQL))
+
+	_, err = h.api.Unfreeze(h.ctx, frozen.Freeze.ID, "resolved")
+	require.NoError(t, err)
+	h.landWithReason(id, "")
+	require.EqualValues(t, 1, h.queryInteger(validIndexCountSQL))
+	require.Zero(t, h.queryInteger("SELECT "+leftoverCountSQL))
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype/zeronull"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/model"
 )
 
@@ -21,6 +22,11 @@ var (
 	// ErrUnorderedTimes means that a request would leave no time between LandingTimes.At and LandingTimes.Before.
 	ErrUnorderedTimes = errors.New("the landing's time at must precede its time before, including one of an earlier request")
 )
+
+// SchemaSessionPrefix precedes the ID of a schema step in the application_name of its session.
+const SchemaSessionPrefix = "pgland_schema_"
+
+const terminationPollInterval = 20 * time.Millisecond
 
 const (
 	// freezeQuery returns a *model.Freeze.
@@ -54,6 +60,9 @@ func (s *Store) Freeze(ctx context.Context, principal, reason string) (state mod
 	if err == nil {
 		err = s.waitForCommittingLandings(ctx)
 	}
+	if err == nil {
+		err = s.stopHeldSchemaSteps(ctx)
+	}
 	if err != nil {
 		return model.FreezeState{}, fmt.Errorf("store the freeze: %w", err)
 	}
@@ -73,6 +82,28 @@ func (s *Store) waitForCommittingLandings(ctx context.Context) error {
 		batch = newWrite()
 		batch.Queue(`SELECT FROM pgland.proposals WHERE id = $1 FOR SHARE`, lockedIDs[index])
 		err = s.sendWrite(ctx, s.pool, batch)
+	}
+	return err
+}
+
+// stopHeldSchemaSteps ends the leases and then the sessions of the schema steps that are
+// held, because CREATE INDEX CONCURRENTLY and a validation commit without any check.
+func (s *Store) stopHeldSchemaSteps(ctx context.Context) error {
+	const heldStepsSQL = `FROM pgland.proposals
+		WHERE strategy = 'schema' AND state IN ('rehearsed', 'sealing', 'landing') AND (pgland.find_hold(id, now())).hold IS NOT NULL`
+	batch := newWrite()
+	batch.Queue(`SELECT pgland.recheck_landing(id, $1, deadline - now()) `+heldStepsSQL, LandingTimeout)
+	err := s.sendWrite(ctx, s.pool, batch)
+	for err == nil {
+		var sessionCount int
+		err = s.pool.QueryRow(ctx, `
+			SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+			WHERE datname = current_database() AND usename IN (SELECT runner_name FROM pgland.roles) AND application_name IN (SELECT $1 || id `+heldStepsSQL+`)`,
+			SchemaSessionPrefix).Scan(&sessionCount)
+		if err != nil || sessionCount == 0 {
+			break
+		}
+		err = clock.Sleep(ctx, terminationPollInterval)
 	}
 	return err
 }

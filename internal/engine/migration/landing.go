@@ -160,7 +160,7 @@ func (w *stepWorker) openSession(ctx context.Context, progress string) error {
 	return err
 }
 
-func (w *stepWorker) getApplicationName() string { return "pgland_schema_" + w.ProposalID }
+func (w *stepWorker) getApplicationName() string { return store.SchemaSessionPrefix + w.ProposalID }
 
 // terminateSessions returns when the step has no session but keptPID. A scan outlasts its server.
 func (w *stepWorker) terminateSessions(ctx context.Context, keptPID uint32) error {
