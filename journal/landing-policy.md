@@ -28,6 +28,8 @@ The leader does not evaluate each held proposal at each poll. A proposal stores 
 
 An advisory lock that each landing shares would add a lock to every fence. The landing already holds its proposal's row from before the fence until its commit. So the trigger reads the freeze under that lock, and `freeze` commits and then locks each started landing's row once. It waits for one row at a time, because a refusal of a series locks several.
 
+The verdict's trigger did not cover a schema step's earlier commits. Adding a constraint as `NOT VALID` now takes the same lock and check. `CREATE INDEX CONCURRENTLY` can have neither, so `freeze` takes the step's lease and ends its session.
+
 A freeze has a random ID that `unfreeze` and `override` must name. Otherwise a repeated request could lift the next freeze.
 
 ## Cost
