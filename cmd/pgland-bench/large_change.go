@@ -40,6 +40,7 @@ func newLargeChangeCommand() *cobra.Command {
 	var run runFlags
 	flags := command.Flags()
 	flags.Int64Var(&change.RowCount, "rows", change.RowCount, "number of rows that each step changes")
+	flags.Int64Var(&change.CreditRowCount, "credit-rows", 0, "number of accounts that the step credit changes (default --rows)")
 	flags.Int64Var(&change.ColdRowCount, "cold-rows", 0, "number of rows that the step cold changes (default --rows)")
 	flags.Float64Var(&change.Rate, "rate", change.Rate, "customers' row writes per second")
 	flags.Float64Var(&change.HotRowRate, "hot-row-rate", 0, "writes per second to account 1 (default a twelfth of --rate)")

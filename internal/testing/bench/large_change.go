@@ -32,6 +32,7 @@ const (
 
 	stepQuiet       = "quiet"
 	stepLive        = "live"
+	stepCredit      = "credit"
 	attachedJobsSQL = `SELECT job_id::text FROM pgland_shadow.attachments`
 )
 
@@ -40,8 +41,10 @@ type LargeChange struct {
 	// RowCount is the number of accounts, and of ledger entries.
 	RowCount int64 `json:"row_count"`
 	// ColdRowCount is the number of ledger entries that the step "cold" updates.
-	ColdRowCount int64   `json:"cold_row_count"`
-	Rate         float64 `json:"rate"`
+	ColdRowCount int64 `json:"cold_row_count"`
+	// CreditRowCount, unless it is 0, restricts the step "credit" to that many of the accounts that customers write.
+	CreditRowCount int64   `json:"credit_row_count,omitempty"`
+	Rate           float64 `json:"rate"`
 	// HotRowRate and ConnectionCount follow from Rate if they are 0.
 	HotRowRate      float64  `json:"hot_row_rate,omitempty"`
 	ConnectionCount int      `json:"connection_count,omitempty"`
@@ -60,7 +63,7 @@ func NewLargeChange() LargeChange {
 	return LargeChange{
 		RowCount:             1_000_000,
 		Rate:                 workload.ReferenceRate,
-		Steps:                []string{stepLive, "cold", methodBackfill, methodPlain, "credit", "delete"},
+		Steps:                []string{stepLive, "cold", methodBackfill, methodPlain, stepCredit, "delete"},
 		LandTimeout:          time.Hour,
 		BackfillSessionCount: 8,
 		BackfillBatchRows:    1000,
@@ -76,6 +79,7 @@ type largeRunner struct {
 	// checker is nil with SkipsChecker.
 	checker       *checker.Checker
 	customerDelay customerDelay
+	phases        phaseRecorder
 	// executionCounts has the number of times that each scenario was applied.
 	executionCounts map[string]int
 	// rehearsals has those that were made in advance, by step.
@@ -98,11 +102,12 @@ func (r *largeRunner) rehearse(ctx context.Context, step string) largeRehearsal 
 }
 
 // rehearseUpdates rehearses the landings before the load starts, which keeps the ledger at its size.
+// A partial credit is rehearsed under the load, because its plan depends on that.
 func (r *largeRunner) rehearseUpdates(ctx context.Context) {
 	r.rehearsals = map[string]*largeRehearsal{}
 	for _, step := range r.Steps {
 		_, method := parseLargeStep(step)
-		if method == "" && r.rehearsals[step] == nil {
+		if method == "" && r.rehearsals[step] == nil && (step != stepCredit || r.CreditRowCount == 0) {
 			r.Logger.InfoContext(ctx, "rehearsing", "step", step)
 			r.rehearsals[step] = new(r.rehearse(ctx, step))
 		}
@@ -149,6 +154,7 @@ func RunLargeChange(ctx context.Context, target Target, change LargeChange, opti
 	record := loadOptions.OnTransaction
 	loadOptions.OnTransaction = func(transaction workload.Transaction) {
 		r.customerDelay.recordTransaction(transaction)
+		r.phases.recordTransaction(transaction)
 		if record != nil {
 			record(transaction)
 		}
@@ -291,14 +297,18 @@ func (r *largeRunner) landAndCleanUp(ctx context.Context, step *LargeStep, propo
 	cancellation := time.AfterFunc(r.LandTimeout, func() { _, _ = r.api.Cancel(ctx, proposalID) })
 	startedAt := time.Now()
 	reported := ""
+	r.phases.startPhase(getPhaseName(reported))
+	defer func() { step.Phases = r.phases.takePhases() }()
 	response, err := r.api.Land(ctx, proposalID, func(current *model.Proposal) {
 		if current.Progress != reported {
 			reported = current.Progress
+			r.phases.startPhase(getPhaseName(reported))
 			r.Logger.InfoContext(ctx, "landing", "elapsed", time.Since(startedAt).Round(time.Millisecond), "progress", reported)
 		}
 	})
 	step.Seconds = time.Since(startedAt).Seconds()
 	cancellation.Stop()
+	r.phases.startPhase(phaseAfterVerdict)
 	if err != nil {
 		return err
 	}
@@ -311,6 +321,8 @@ func (r *largeRunner) landAndCleanUp(ctx context.Context, step *LargeStep, propo
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {
 		return response.Verdict.Refusal
 	}
+	_ = clock.Sleep(ctx, afterVerdictDuration) // The next query reports the end of ctx.
+	r.phases.startPhase(phaseCleanup)
 	return r.waitForCleanup(ctx, attachedJobsSQL)
 }
 

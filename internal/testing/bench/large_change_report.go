@@ -16,9 +16,10 @@ type LargeStep struct {
 	Outcome          string  `json:"outcome"`
 	RehearsalSeconds float64 `json:"rehearsal_s,omitempty"`
 	// Seconds runs from the landing request to the verdict, or to a baseline's last commit.
-	Seconds           float64  `json:"duration_s"`
-	FenceMilliseconds float64  `json:"fence_ms,omitempty"`
-	Attempts          []string `json:"attempts,omitempty"`
+	Seconds           float64         `json:"duration_s"`
+	FenceMilliseconds float64         `json:"fence_ms,omitempty"`
+	Attempts          []string        `json:"attempts,omitempty"`
+	Phases            []*LandingPhase `json:"phases,omitempty"`
 	// Load is what customers got meanwhile, and during a landing's cleanup.
 	Load workload.LoadResult `json:"load"`
 	// LatencyRises compares Load with the quiet step for P5. A baseline has none.
@@ -44,7 +45,7 @@ func (r *LargeChangeReport) getLatencyError() (err error) {
 }
 
 func (s LargeStep) format() string {
-	return fmt.Sprintf("%-8s %6.1f s  %6.0f writes/s  hot %5.0f/s  p99.9 %6.1f ms (hot %6.1f)  max %7.1f ms  errors %v  %s rehearsal %.0f s  fence %.1f ms  attempts %d",
+	return fmt.Sprintf("%-8s %6.1f s  %6.0f writes/s  hot %5.0f/s  p99.9 %6.1f ms (hot %6.1f)  max %7.1f ms  errors %v  %s rehearsal %.1f s  fence %.1f ms  attempts %d",
 		s.Name, s.Seconds, s.Load.GetRate(), s.Load.GetHotRowRate(), s.Load.Latency.GetMilliseconds(99.9), s.Load.HotRowLatency.GetMilliseconds(99.9), s.Load.Latency.GetMilliseconds(100),
 		s.Load.ErrorCounts, s.Outcome, s.RehearsalSeconds, s.FenceMilliseconds, len(s.Attempts))
 }
@@ -54,6 +55,9 @@ func (r *LargeChangeReport) FormatText() string {
 	lines := []string{fmt.Sprintf("%d rows, %.0f customer writes/s", r.LargeChange.RowCount, r.LargeChange.Rate)}
 	for _, step := range r.Steps {
 		lines = append(lines, step.format())
+		for _, phase := range step.Phases {
+			lines = append(lines, phase.format())
+		}
 	}
 	if r.Checker != nil && r.Checker.LandedCount > 0 {
 		lines = append(lines, r.Checker.String())

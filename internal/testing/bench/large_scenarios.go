@@ -29,7 +29,7 @@ const (
 )
 
 // largeScenario is one large change. In its SQL, {rows} is the row count. {range} is
-// true, or in a backfill the condition on the column id for one batch.
+// true, or in a backfill the condition on the column id for one batch. {credited} selects the credited accounts.
 type largeScenario struct {
 	// table has the IDs by which a backfill proceeds, and rowsPerID of the changed rows belong to each.
 	table     string
@@ -53,9 +53,9 @@ var largeScenarios = map[string]largeScenario{
 	},
 	"cold":   {table: "ledger", rowsPerID: 1, changeSQL: `UPDATE ledger SET reference = concat(reference, 'x') WHERE id <= {rows} AND {range}`},
 	"delete": {table: "ledger", rowsPerID: 1, changeSQL: `DELETE FROM ledger WHERE id <= {rows} AND {range}`},
-	"credit": {
+	stepCredit: {
 		table: "accounts", rowsPerID: 1,
-		changeSQL: `WITH credited AS (UPDATE accounts SET balance = balance + 5 WHERE {range} RETURNING id)
+		changeSQL: `WITH credited AS (UPDATE accounts SET balance = balance + 5 WHERE {credited} AND {range} RETURNING id)
 			INSERT INTO ledger (account_id, amount, kind) SELECT id, 5, 'bonus' FROM credited`,
 		checkSQL:      `SELECT 1 WHERE (SELECT sum(balance) FROM pgland_new.accounts) - (SELECT sum(balance) FROM pgland_old.accounts) <> (SELECT sum(amount) FROM pgland_new.ledger)`,
 		totalSQL:      `SELECT count(*), sum(amount) FROM pgland_new.ledger`,
@@ -135,10 +135,25 @@ func (c LargeChange) usesTable(tables ...string) bool {
 }
 
 func (c LargeChange) getRowCount(name string) int64 {
-	if name == "cold" {
+	switch name {
+	case "cold":
 		return cmp.Or(c.ColdRowCount, c.RowCount)
+	case stepCredit:
+		return cmp.Or(c.CreditRowCount, c.RowCount)
 	}
 	return c.RowCount
+}
+
+// getCreditStride returns the distance between the IDs of a partial credit, which spreads them over the accounts that customers write.
+func (c LargeChange) getCreditStride() int64 {
+	return max(c.RowCount/2/c.getRowCount(stepCredit), 1)
+}
+
+func (c LargeChange) formatCreditCondition() string {
+	if c.CreditRowCount == 0 {
+		return "true"
+	}
+	return fmt.Sprintf("id IN (SELECT generate_series(%d, %d, %[1]d))", c.getCreditStride(), c.getLastID(stepCredit))
 }
 
 // getLastID returns the greatest ID that the scenario called name can change.
@@ -146,12 +161,16 @@ func (c LargeChange) getLastID(name string) int64 {
 	if largeScenarios[name].fillSQL != "" {
 		return c.RowCount / largeScenarios[name].rowsPerID * 11 / 10
 	}
+	if name == stepCredit {
+		return c.getRowCount(name) * c.getCreditStride()
+	}
 	return c.getRowCount(name)
 }
 
 // formatSQL completes sql, which belongs to the scenario called name.
 func (c LargeChange) formatSQL(name, sql, rangeCondition string) string {
-	return strings.NewReplacer("{rows}", strconv.FormatInt(c.getRowCount(name), 10)+"::bigint", "{range}", rangeCondition).Replace(sql)
+	return strings.NewReplacer("{rows}", strconv.FormatInt(c.getRowCount(name), 10)+"::bigint", "{range}", rangeCondition,
+		"{credited}", c.formatCreditCondition()).Replace(sql)
 }
 
 func (c LargeChange) getSource(step string) string {
