@@ -14,6 +14,8 @@ import (
 // transactions queue behind it before they hold anything.
 // PostgreSQL moves the fence ahead of those requests,
 // and its deadlock check does the same for each transaction that the fence waits for.
+// A session checks only once in a wait, and a new request of the fence would let the queued transactions
+// start. So several sessions request one table, each with another deadlock_timeout.
 //
 // The zero value has no session. A LockQueue is not safe for concurrent use.
 type LockQueue struct {

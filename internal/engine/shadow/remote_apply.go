@@ -140,7 +140,7 @@ func (j *job) findRecentStandbyHolder(ctx context.Context) string {
 		minAge = 0
 	}
 	return j.nodes.visitSynchronousStandbys(func(n *node) (string, error) {
-		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), minAge, j.stager.Config.CancelledRoles)
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), minAge, j.stager.Config.CancelledRoles, 0)
 		if err != nil {
 			return "", err
 		}

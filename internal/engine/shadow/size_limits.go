@@ -25,6 +25,8 @@ type sizeLimits struct {
 	fewKeys int64
 	// maxFencedInserts is the number of rows that can be inserted inside the fence.
 	maxFencedInserts int64
+	// minStoredConstantRows is the size from which a constant query is stored.
+	minStoredConstantRows int64
 	// forcesLockingRound gives every swap without a mirror such a round.
 	forcesLockingRound bool
 }
@@ -37,7 +39,7 @@ func getSizeLimits() sizeLimits {
 			longCopyLimits: getLongCopyLimits(nil),
 			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
 			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500,
-			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500,
+			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500, minStoredConstantRows: 500,
 		}
 	}
 	rowCount := forced.BatchRowCount
@@ -45,7 +47,7 @@ func getSizeLimits() sizeLimits {
 		longCopyLimits: getLongCopyLimits(forced),
 		firstBatchRows: rowCount, minBatchRows: rowCount, maxBatchRows: rowCount, rowsPerWorker: 20_000,
 		maxRoundKeys: int64(rowCount), maxDividedKeys: int64(rowCount), partGrowthKeys: 0.5,
-		maxChunkKeys: rowCount, sliceTransactions: 8, fewKeys: 2, maxFencedInserts: int64(rowCount),
+		maxChunkKeys: rowCount, sliceTransactions: 8, fewKeys: 2, maxFencedInserts: int64(rowCount), minStoredConstantRows: int64(rowCount),
 	}
 	if forced.DrawBoolean("several workers") {
 		limits.rowsPerWorker = 1

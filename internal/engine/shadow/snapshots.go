@@ -23,7 +23,7 @@ const (
 )
 
 // findLongHolderSQL describes a transaction older than $2 that holds one of the tables $1.
-// Running statements of the roles $3 do not count, unless they are superusers.
+// Running statements of the roles $3 do not count, unless they are superusers. Neither does the process $4.
 const findLongHolderSQL = `
 	SELECT coalesce((
 	  SELECT format('process %s (user %s, application "%s") has held a lock on %s since %s',
@@ -31,7 +31,7 @@ const findLongHolderSQL = `
 	  FROM pg_stat_activity a JOIN pg_locks l USING (pid)
 	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
 	    AND a.datname = current_database() AND a.xact_start < now() - $2::interval AND l.relation = ANY ($1)
-	    AND l.mode <> 'SIReadLock'
+	    AND l.mode <> 'SIReadLock' AND a.pid <> $4
 	    AND (a.state = 'active' AND a.usename IN (SELECT rolname FROM pg_roles WHERE rolname = ANY ($3) AND NOT rolsuper)) IS NOT TRUE
 	    AND (a.backend_type <> 'autovacuum worker' OR a.query LIKE '%wraparound%') LIMIT 1), '')`
 
@@ -48,10 +48,15 @@ func (j *job) waitUntilSwappable(ctx context.Context) error {
 	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) { return j.findNodeBlocker(ctx) })
 }
 
+// findLongHolder describes a long holder of a locked table on the primary, other than the process ignoredPID.
+func (j *job) findLongHolder(ctx context.Context, ignoredPID uint32) (holder string, err error) {
+	err = j.control.QueryRow(ctx, findLongHolderSQL, j.listLockedOIDs(), longHolderAge, j.stager.Config.CancelledRoles, ignoredPID).Scan(&holder)
+	return holder, err
+}
+
 // findNodeBlocker describes a node that does not answer, or a long holder of a swapped table on any node.
 func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
-	var blocker string
-	err := j.control.QueryRow(ctx, findLongHolderSQL, j.listLockedOIDs(), longHolderAge, j.stager.Config.CancelledRoles).Scan(&blocker)
+	blocker, err := j.findLongHolder(ctx, 0)
 	if err == nil && blocker == "" {
 		err = j.control.QueryRow(ctx, findPredicateLockHolderSQL, j.listSwappedOIDs(), longHolderAge, maxPredicateLockCount).Scan(&blocker)
 	}

@@ -13,7 +13,7 @@ func (j *job) findStandbyHolder(ctx context.Context) string {
 		if !n.hasStandbyReaders() {
 			return ""
 		}
-		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), longStandbyHolderAge, j.stager.Config.CancelledRoles)
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), longStandbyHolderAge, j.stager.Config.CancelledRoles, 0)
 		if err != nil {
 			holders = []string{err.Error()}
 		}

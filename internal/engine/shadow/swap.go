@@ -29,6 +29,8 @@ const (
 	// swap.writeEarly ends after a pass of at most maxEarlyWriteDuration, or after maxEarlyWritePasses.
 	maxEarlyWriteDuration = 30 * time.Millisecond
 	maxEarlyWritePasses   = 5
+	// maxNewHolderWait is short, because the landing's open transaction slows frequently written rows.
+	maxNewHolderWait = 1500 * time.Millisecond
 )
 
 // swap is the landing.Staged of one job.
@@ -40,6 +42,8 @@ type swap struct {
 	reusedCounts map[string]int64
 	// rowDifferences is rowCounts.differences after that repair.
 	rowDifferences map[uint32]int64
+	// backendPID is that of the landing's session.
+	backendPID uint32
 	// clearSQL empties the temporary tables.
 	clearSQL string
 	// hasLockingRound is true if the current fence begins with one.
@@ -63,6 +67,7 @@ func (s *swap) NeedsGate() bool {
 // truncate a file while customers wait, so it is emptied before each fence instead.
 func (s *swap) PrepareSession(ctx context.Context, session *execution.Session) error {
 	connection := session.GetConnection()
+	s.backendPID = connection.PgConn().PID()
 	if err := s.verifyLoginSettings(ctx, session); err != nil {
 		return err
 	}
@@ -238,11 +243,33 @@ func (s *swap) writeEarly(ctx context.Context, batch *pgx.Batch, transaction *ex
 			return err
 		}
 		isSlow := hasWrites && time.Since(startedAt) > maxEarlyWriteDuration
-		err = s.catchUp(ctx)
+		if isSlow {
+			err = s.waitForNewHolders(ctx)
+		}
+		if err == nil {
+			err = s.catchUp(ctx)
+		}
 		if err != nil || !isSlow || pass == maxEarlyWritePasses {
 			return err
 		}
 		batch = &pgx.Batch{}
+	}
+}
+
+// waitForNewHolders waits for the long transactions that have begun during the early writes, which a failed fence would lose.
+func (s *swap) waitForNewHolders(ctx context.Context) error {
+	for deadline := time.Now().Add(maxNewHolderWait); ; {
+		holder, err := s.findLongHolder(ctx, s.backendPID)
+		if err != nil || holder == "" {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return newLockContention(holder)
+		}
+		err = cmp.Or(s.limitBacklog(ctx), clock.Sleep(ctx, snapshotPollGap))
+		if err != nil {
+			return err
+		}
 	}
 }
 

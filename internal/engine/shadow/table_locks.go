@@ -16,7 +16,7 @@ const (
 	warmingLockMode = "ACCESS SHARE"
 
 	lockSQL        = `SELECT pgland_shadow.lock_tables($1, $2, $3, $4, $5)`
-	requestLockSQL = `SELECT pgland_shadow.request_lock($1, $2::oid, $3)`
+	requestLockSQL = `SELECT pgland_shadow.request_lock($1, $2::oid, $3, $4)`
 	// cancelHoldersSQL waits for $3 seconds, in which the swap's lock request is queued. It then cancels
 	// the running statements of the roles $2 that hold one of the tables $1.
 	cancelHoldersSQL = `SELECT pg_cancel_backend(pid) FROM pg_sleep($3), pg_stat_activity a
@@ -24,6 +24,9 @@ const (
 		  AND pid IN (SELECT pid FROM pg_locks WHERE relation = ANY ($1) AND granted)`
 	lockRequestSeconds = 0.003
 )
+
+// deadlockCheckMilliseconds has the deadlock_timeout of each session that requests a table for the lock queue. See [fence.LockQueue].
+var deadlockCheckMilliseconds = []int{4, 6, 3, 9, 13}
 
 // listLockedTables returns the root tables that the swap locks exclusively.
 func (j *job) listLockedTables() []*table {
@@ -61,14 +64,14 @@ func (o *lockOrder) recordOutcome(hasLocked bool) {
 }
 
 // getAwaitedRoot returns the table for which the next fence waits, while the lock queue drains the others. It is
-// nil if the fence waits for one table after another.
+// nil if the fence waits for one table after another, which is the last way to be tried.
 func (j *job) getAwaitedRoot() *uint32 {
 	tables := j.listLockedTables()
 	index := j.lockOrder.number % (len(tables) + 1)
-	if len(tables) == 1 || index == 0 {
+	if len(tables) == 1 || index == len(tables) {
 		return nil
 	}
-	return &tables[index-1].OID
+	return &tables[index].OID
 }
 
 // prepareTableLocks is called inside the fence's transaction, before queueTableLocks.
@@ -87,9 +90,13 @@ func (j *job) prepareTableLocks(ctx context.Context, batch *pgx.Batch, lockMode 
 	}
 	awaitedOID := j.getAwaitedRoot()
 	for _, t := range j.listLockedTables() {
-		if awaitedOID != nil && t.OID != *awaitedOID {
+		if awaitedOID == nil || t.OID == *awaitedOID {
+			continue
+		}
+		sessionCount := max(len(deadlockCheckMilliseconds)/(len(j.listLockedTables())-1), 1)
+		for _, milliseconds := range deadlockCheckMilliseconds[:sessionCount] {
 			requests = append(requests, fence.LockRequest{
-				SQL: requestLockSQL, Arguments: []any{j.id, t.OID, lockMode}, WarmingArguments: []any{j.id, t.OID, warmingLockMode},
+				SQL: requestLockSQL, Arguments: []any{j.id, t.OID, lockMode, milliseconds}, WarmingArguments: []any{j.id, t.OID, warmingLockMode, milliseconds},
 			})
 		}
 	}

@@ -65,6 +65,9 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	description := describeModification(added.node, target)
 	description.position = p.getPosition()
 	err = p.checkModification(added, target, description)
+	if err == nil && !p.isInConsequence {
+		err = p.storeConstantQueries(ctx, added.node)
+	}
 	if err != nil {
 		return err
 	}

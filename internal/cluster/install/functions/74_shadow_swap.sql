@@ -56,16 +56,16 @@ BEGIN
 END $$;
 
 -- Makes new transactions wait for a swapped root table, for at most 22 ms. See fence.LockQueue.
-CREATE OR REPLACE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' AS $$
+CREATE OR REPLACE FUNCTION pgland_shadow.request_lock(job bigint, target regclass, lock_mode text, check_milliseconds integer) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '22ms' SET deadlock_timeout = '1s' AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
   IF target = ANY (pgland_shadow.list_roots(job, lock_mode)) THEN
-    PERFORM pgland.announce_guard(pg_backend_pid(), interval '36 ms');
+    PERFORM pgland.announce_guard(pg_backend_pid(), interval '36 ms'), set_config('deadlock_timeout', check_milliseconds::text, true);
     EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, lock_mode);
     RAISE lock_not_available; -- This releases the lock.
   END IF;
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   NULL;
 END $$;
 
@@ -96,16 +96,12 @@ BEGIN
   EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', 'pgland_shadow.gate_' || job, copies), lock_mode);
   IF awaited_root = ANY (roots) THEN
     roots := awaited_root::regclass || array_remove(roots, awaited_root::regclass);
-    IF is_repairing THEN
-      -- A repeated request would let customers pass, so those who hold another root get time to lock this one.
-      PERFORM pg_sleep(0.002);
-    ELSE
-      PERFORM set_config('lock_timeout', '2ms', true);
-    END IF;
   END IF;
-  -- Each new request repeats the deadlock check, and a failure releases the other roots.
+  -- A failure releases the roots.
   LOOP
     BEGIN
+      -- A transaction that holds another root gets time to lock this one, or it would keep that root until the fence has failed.
+      PERFORM pg_sleep(0.001) WHERE awaited_root IS NOT NULL;
       FOREACH root IN ARRAY roots LOOP
         EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', root, lock_mode, CASE WHEN root <> awaited_root THEN 'NOWAIT' END);
       END LOOP;
@@ -114,7 +110,7 @@ BEGIN
       IF awaited_root IS NULL OR clock_timestamp() > deadline THEN
         RAISE;
       END IF;
-      PERFORM pg_sleep(0.001) WHERE root <> awaited_root;
+      PERFORM set_config('lock_timeout', greatest(ceil(extract(milliseconds FROM deadline - clock_timestamp())), 2)::text, true);
     END;
   END LOOP;
   EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', leaves, polled_tables), lock_mode);
