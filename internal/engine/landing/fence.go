@@ -52,8 +52,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	getMarkedContext := a.queueMarker(ctx, batch)
 	a.guard.QueueActivity(batch, "executing inside the fence")
 	if staged != nil {
-		staged.QueueRepair(batch, func() { a.queueStagedQueries(batch) })
-		err = a.transaction.Send(ctx, batch)
+		err = a.runStagedRepair(ctx, batch)
 	} else {
 		err = a.executor.runFencedParts(ctx, batch, fenceHooks{
 			waitForFeed: sync.OnceValue(func() error { return a.limitFeedWait(getMarkedContext(), a.syncFeed) }),

@@ -32,8 +32,8 @@ type Staged interface {
 	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
 	// LockTables adds to batch the locks on the tables that will be swapped. It may call sendBatch, which executes and empties batch.
 	LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error
-	// QueueRepair makes the shadow tables current, then calls queueFencedSteps.
-	QueueRepair(batch *pgx.Batch, queueFencedSteps func())
+	// QueueRepair makes the shadow tables current, then calls queueFencedSteps. It may call sendBatch too.
+	QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFencedSteps func()) error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.
@@ -130,11 +130,23 @@ func (a *attempt) queueTableLocks(ctx context.Context, batch *pgx.Batch) error {
 		return nil
 	}
 	a.guard.QueueActivity(batch, "locking the tables to swap")
-	return a.request.Staged.LockTables(ctx, batch, func() error {
-		err := a.transaction.Send(ctx, batch)
-		*batch = pgx.Batch{}
+	return a.request.Staged.LockTables(ctx, batch, func() error { return a.flushBatch(ctx, batch) })
+}
+
+// flushBatch executes and empties batch.
+func (a *attempt) flushBatch(ctx context.Context, batch *pgx.Batch) error {
+	err := a.transaction.Send(ctx, batch)
+	*batch = pgx.Batch{}
+	return err
+}
+
+// runStagedRepair sends batch with the last repair and the fenced steps.
+func (a *attempt) runStagedRepair(ctx context.Context, batch *pgx.Batch) error {
+	err := a.request.Staged.QueueRepair(batch, func() error { return a.flushBatch(ctx, batch) }, func() { a.queueStagedQueries(batch) })
+	if err != nil {
 		return err
-	})
+	}
+	return a.transaction.Send(ctx, batch)
 }
 
 func (a *attempt) queueStagedQueries(batch *pgx.Batch) {

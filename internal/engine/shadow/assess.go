@@ -27,6 +27,8 @@ const (
 	inPlaceInsertDuration = 30 * time.Microsecond
 	// maxRowWriteDuration is more than a rehearsal takes to write a row.
 	maxRowWriteDuration = 100 * time.Microsecond
+	// maxComparedRowRatio is the number of copied rows for each written row up to which the rehearsal compares.
+	maxComparedRowRatio = 4
 	// maxReadTableCount bounds the time of planning, which grows faster than the number of foreign keys.
 	maxReadTableCount = 300
 	// minBatchTimeout is the least time that one statement may take on one batch.
@@ -157,7 +159,9 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	writeDuration := min(rehearsedDuration, time.Duration(assessment.WrittenRowCount)*maxRowWriteDuration)
 	estimate := EstimateLanding(assessment, a.Config)
 	isLikelyPlan := estimate != nil && estimate.IsCheaper(estimate.Duration, writeDuration)
-	assessment.IsCompared = a.MustCompare || isLikelyPlan
+	// A landing that compares executes the file again. That is the faster way while the comparison mostly reads unchanged rows.
+	isMostlyUnchanged := assessment.CopiedRowCount > maxComparedRowRatio*assessment.WrittenRowCount
+	assessment.IsCompared = a.MustCompare || (isLikelyPlan && !(isMostlyUnchanged && writeDuration < estimate.Duration))
 	if !assessment.IsCompared {
 		return nil
 	}

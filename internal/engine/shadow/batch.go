@@ -82,6 +82,10 @@ type stagingBatch struct {
 	loadedKeyCount int64
 	// snapshot is the one from which on they were read.
 	snapshot string
+	// loadedScripts are those for which keys were read from the logs.
+	loadedScripts []*script
+	// hotVersions, which may be nil, has the hot rows that need no repair.
+	hotVersions map[*script]*string
 }
 
 // prepareStatements prepares every statement that the batches of a worker, or else those of the landing's session, repeat.
@@ -178,7 +182,12 @@ func (b *stagingBatch) queueLoggedKeys(snapshot string) {
 		if b.mode == modeFinal && s.table != nil {
 			furtherKeys = b.job.mirror.differingKeys.listKeys(s.table.OID)
 		}
-		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys).Exec(b.countLoadedKeys)
+		b.Queue(s.loadLoggedKeys, snapshot, furtherKeys, b.hotVersions[s]).Exec(func(tag pgconn.CommandTag) error {
+			if tag.RowsAffected() > 0 {
+				b.loadedScripts = append(b.loadedScripts, s)
+			}
+			return b.countLoadedKeys(tag)
+		})
 	}
 }
 
@@ -211,19 +220,25 @@ func (b *stagingBatch) queueAll(statements []string) {
 }
 
 // queueRepair stages the loaded keys of all units again, and the keys that this affects in turn.
-func (b *stagingBatch) queueRepair() {
+func (b *stagingBatch) queueRepair() { b.queueRepairOf(b.job.listRepairedScripts()) }
+
+// queueRepairOf is queueRepair if only loaded have keys. It omits the steps of a unit that none of them can affect.
+func (b *stagingBatch) queueRepairOf(loaded []*script) {
+	var repaired []*script
 	for _, s := range b.job.scripts {
 		b.Queue(allowScansSQL, "off")
 		b.queueTotalChanges(s)
-		if s.loadDerivedKeys != "" {
+		readsRepairedUnit := slices.ContainsFunc(repaired, func(input *script) bool { return s.dependsOn(input.unit) })
+		if readsRepairedUnit && s.loadDerivedKeys != "" {
 			b.Queue(s.loadDerivedKeys).Exec(b.countLoadedKeys)
 		}
-		if !s.isConstant {
+		if !s.isConstant && (readsRepairedUnit || slices.Contains(loaded, s)) {
 			b.queueKeys(s)
+			repaired = append(repaired, s)
 		}
 	}
-	b.queueRemoval(b.job.listRepairedScripts()...)
-	b.queueStores(b.job.listRepairedScripts()...)
+	b.queueRemoval(repaired...)
+	b.queueStores(repaired...)
 }
 
 // overwrites is true if b updates the staged rows of its keys instead of deleting and

@@ -123,17 +123,41 @@ func (j *job) resetDerivedTables(ctx context.Context) error {
 
 // gatherDerivedRows copies the rows that the other workers of a comparison have derived for u to the first.
 func gatherDerivedRows(ctx context.Context, u *unit, workers []*execution.Session) error {
+	for _, worker := range workers[1:] {
+		err := copyDerivedRows(ctx, u, worker, workers[0])
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// shareDerivedRows copies those of the first worker to the others.
+func shareDerivedRows(ctx context.Context, u *unit, workers []*execution.Session) error {
+	for _, worker := range workers[1:] {
+		err := copyDerivedRows(ctx, u, workers[0], worker)
+		for _, derived := range u.listDerivedTables() {
+			if err == nil {
+				_, err = worker.GetConnection().Exec(ctx, `ANALYZE `+derived.getReadName(workspace{schema: temporarySchema}))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyDerivedRows(ctx context.Context, u *unit, source, destination *execution.Session) error {
 	for _, derived := range u.listDerivedTables() {
 		name := derived.getReadName(workspace{schema: temporarySchema})
-		for _, worker := range workers[1:] {
-			var rows bytes.Buffer
-			_, err := worker.GetConnection().PgConn().CopyTo(ctx, &rows, `COPY `+name+` TO STDOUT`)
-			if err == nil {
-				_, err = workers[0].GetConnection().PgConn().CopyFrom(ctx, &rows, `COPY `+name+` FROM STDIN`)
-			}
-			if err != nil {
-				return err
-			}
+		var rows bytes.Buffer
+		_, err := source.GetConnection().PgConn().CopyTo(ctx, &rows, `COPY `+name+` TO STDOUT`)
+		if err == nil {
+			_, err = destination.GetConnection().PgConn().CopyFrom(ctx, &rows, `COPY `+name+` FROM STDIN`)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -97,6 +97,7 @@ type job struct {
 	stopSampling     func()
 	lockOrder        lockOrder
 	roundTimes       roundTimes
+	keptWorkspaces   keptWorkspaces
 	space            *primaryload.SpaceWatcher
 	nodes            nodeList
 	yields           yieldCounts

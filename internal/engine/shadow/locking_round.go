@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/engine/execution"
 )
@@ -24,13 +23,14 @@ import (
 
 const (
 	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
-	maxDrainWait      = 5 * time.Millisecond
-	drainPollInterval = 500 * time.Microsecond
+	maxDrainWait = 9 * time.Millisecond
 	// A fence has a fair chance without a locking round if its keys take at most maxFencedKeyTime.
 	maxFencedKeyTime = 12 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
 	maxPartDuration = 18 * time.Millisecond
-	hasWriterSQL    = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)`
+	// isDrainedSQL is true if the process $2 waits for a table, and no other writes one of the tables $1.
+	isDrainedSQL = `SELECT bool_or(pid = $2 AND NOT granted) AND NOT bool_or(pid <> $2 AND relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)
+		FROM pg_locks WHERE locktype = 'relation'`
 )
 
 // roundTimes predicts whether a locking round shortens the fence.
@@ -57,13 +57,24 @@ func (j *job) needsLockingRound() bool {
 	return !j.mirror.isNeeded && (j.limits.forcesLockingRound || j.roundTimes.favorsLockingRound())
 }
 
-// measureEmptyRepair updates j.roundTimes.empty, if the last round was divided.
-func (j *job) measureEmptyRepair(ctx context.Context) error {
+// prepareDividedRounds resets the workspaces and updates j.roundTimes.empty, if the last round was divided.
+func (j *job) prepareDividedRounds(ctx context.Context) error {
 	if len(j.roundTimes.parts) == 0 || j.mirror.isNeeded {
 		return nil
 	}
+	err := j.resetWorkspaces(ctx)
+	// The first repair makes the plans.
+	for range 2 {
+		if err == nil {
+			err = j.measureEmptyRepair(ctx)
+		}
+	}
+	return err
+}
+
+func (j *job) measureEmptyRepair(ctx context.Context) error {
 	batch := j.beginBatch()
-	batch.queueKeepingMarks(batch.queueRepair)
+	batch.queueWorkerRepair(batch.queueRepair)
 	startedAt := time.Now()
 	err := batch.commit(ctx, j.workers[0])
 	elapsed := time.Since(startedAt)
@@ -72,17 +83,17 @@ func (j *job) measureEmptyRepair(ctx context.Context) error {
 }
 
 // lockDuringRound returns once the fence has the tables' locks or has failed, and the round has ended.
-func (j *job) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
+func (s *swap) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
 	// The start of a fence can wait.
 	err := sendBatch()
 	if err != nil {
 		return err
 	}
-	workers := j.reserveWorkers(ctx)
-	j.queueTableLocks(batch, swapLockMode, len(workers) > 0)
+	workers := s.reserveWorkers(ctx)
+	s.queueTableLocks(batch, swapLockMode, len(workers) > 0)
 	var round panics.Group
 	if len(workers) > 0 {
-		round.Go(func() error { return j.runLockingRound(ctx, workers) })
+		round.Go(func() error { return s.runLockingRound(ctx, workers) })
 	}
 	return cmp.Or(sendBatch(), round.Wait())
 }
@@ -116,15 +127,21 @@ func rollBackAll(ctx context.Context, workers []*execution.Session) {
 }
 
 // runLockingRound ends the transactions of workers, a result of reserveWorkers. The fence repairs whatever it leaves.
-func (j *job) runLockingRound(ctx context.Context, workers []*execution.Session) error {
+func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session) error {
 	defer rollBackAll(ctx, workers)
-	err := j.waitForWriters(ctx)
+	err := s.waitForWriters(ctx)
 	if err != nil {
 		return err
 	}
-	current, err := j.beginRound(ctx, unlimitedEndID)
-	if err == nil && current.keyCount <= j.limits.maxDividedKeys {
-		err = j.repairInParts(ctx, current, workers)
+	current, err := s.beginRound(ctx, unlimitedEndID)
+	if err != nil || current.keyCount > s.limits.maxDividedKeys {
+		return err
+	}
+	hotVersions := map[*script]*string{}
+	current.listing.queueHotVersions(hotVersions)
+	err = s.repairInParts(ctx, current, workers)
+	if err == nil {
+		s.hotVersions = hotVersions
 	}
 	if errors.Is(err, errPartFailed) {
 		return nil
@@ -132,13 +149,11 @@ func (j *job) runLockingRound(ctx context.Context, workers []*execution.Session)
 	return err
 }
 
-func (j *job) waitForWriters(ctx context.Context) (err error) {
+func (s *swap) waitForWriters(ctx context.Context) (err error) {
 	deadline := time.Now().Add(maxDrainWait)
-	for hasWriter := true; hasWriter && err == nil && time.Now().Before(deadline); {
-		err = clock.Sleep(ctx, drainPollInterval)
-		if err == nil {
-			err = j.control.QueryRow(ctx, hasWriterSQL, j.listSwappedOIDs()).Scan(&hasWriter)
-		}
+	// A sleep would take longer than the query.
+	for isDrained := false; !isDrained && err == nil && time.Now().Before(deadline); {
+		err = s.control.QueryRow(ctx, isDrainedSQL, s.listSwappedOIDs(), s.backendPID).Scan(&isDrained)
 	}
 	return err
 }

@@ -56,6 +56,9 @@ func (j *job) repeatRounds(ctx context.Context, targetKeyCount int64) error {
 	leastCount := int64(maxLoggedKeys)
 	for stalledCount := 0; ; {
 		keyCount, err := j.repairRound(ctx, stalledCount)
+		if err == nil {
+			err = j.limitWorkspaces(ctx, keyCount)
+		}
 		if errors.Is(err, errPartFailed) {
 			continue
 		}
@@ -146,9 +149,10 @@ func (j *job) repairUndivided(ctx context.Context, current *round) error {
 	for s, keys := range current.keys {
 		if len(keys) > 0 {
 			batch.Queue(s.loadKeys, keys)
+			batch.loadedScripts = append(batch.loadedScripts, s)
 		}
 	}
-	batch.queueKeepingMarks(batch.queueRepair)
+	batch.queueWorkerRepair(func() { batch.queueRepairOf(batch.loadedScripts) })
 	err := batch.commit(ctx, j.workers[0])
 	if err == nil {
 		j.repairedSnapshot = current.ownSnapshot
@@ -208,7 +212,7 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 			startedAt := time.Now()
 			err = j.commitPart(ctx, worker, s, func(batch *stagingBatch) {
 				batch.Queue(s.loadKeys, chunk)
-				batch.queueKeepingMarks(func() { queue(batch, s) })
+				batch.queueWorkerRepair(func() { queue(batch, s) })
 			}, func(batch *stagingBatch) bool {
 				batch.Queue(s.deferKeys, chunk)
 				return true

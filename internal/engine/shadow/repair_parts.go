@@ -76,7 +76,7 @@ func (j *job) repairInParts(ctx context.Context, current *round, workers []*exec
 // queuePart repairs the part at index, of partCount.
 func (b *stagingBatch) queuePart(current *round, index, partCount int) {
 	b.isPartial = true
-	b.queueKeepingMarks(func() {
+	b.queueWorkerRepair(func() {
 		var scripts []*script
 		for _, s := range b.job.scripts {
 			keys := current.keys[s]

@@ -22,12 +22,13 @@ type script struct {
 	findNextKey [2]string
 	fillRange   [2]string
 	deferRange  [2]string
-	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys both.
+	// loadKeys and deferKeys take an array, findTotalChanges a snapshot, and loadLoggedKeys both and a result of listHotVersions.
 	// listLoggedKeys takes a snapshot and the endID of beginRound.
 	loadKeys         string
 	deferKeys        string
 	loadLoggedKeys   string
 	listLoggedKeys   string
+	listHotVersions  string
 	findTotalChanges []totalChange
 	// loadDerivedKeys adds the keys that the transaction's own repairs of earlier units affect.
 	loadDerivedKeys string
@@ -189,22 +190,25 @@ func (t *table) formatRepeatedWrites(lastColumn, condition string) string {
 		t.OID, joinColumns("s", t.ListColumnNames()), joinColumns("t", t.ListColumnNames()), lastColumn, condition)
 }
 
-// listOwnLogQueries returns a query for the keys of the unseen entries that meet condition in the log of u's table, if it has one.
+// listOwnLogQueries returns a query for the keys of the unseen entries t that meet condition in the log of u's table, if it has one.
 func (u *unit) listOwnLogQueries(w workspace, condition string) []string {
 	if u.table == nil {
 		return nil
 	}
-	return []string{u.table.expand(`SELECT {t.origin} FROM %s t`, selectUnseen(getObjectName("log", w.jobID, u.table.OID), condition))}
+	return []string{u.table.expand(`SELECT {t.origin} FROM %s t WHERE %s`, selectUnseen(getObjectName("log", w.jobID, u.table.OID), "true"), condition)}
 }
 
 func (p *plan) buildLoads(s *script, w workspace) {
 	keys := s.getKeysName(w)
 	inScope := "true"
 	order := "1"
+	isOutdated := ""
 	logged := []string{`SELECT origin FROM ` + selectUnseen(fmt.Sprintf("pgland_shadow.deferred_%d", w.jobID), fmt.Sprint("unit = ", s.number)) + ` d`}
 	if s.table != nil {
 		inScope = s.table.getScopeCondition()
 		order = s.table.expand(`{k.key}`)
+		isOutdated = s.table.formatIsOutdated(3)
+		s.listHotVersions = s.table.formatHotVersions(w)
 	}
 	var derived []string
 	logs := p.listLogs()
@@ -228,7 +232,7 @@ func (p *plan) buildLoads(s *script, w workspace) {
 			SELECT origin COLLATE "C" FROM (%s) q (origin) EXCEPT SELECT ROW(k.*)::text FROM %[1]s k LIMIT %[3]d)::%[1]s[]) WHERE %[4]s`,
 			keys, strings.Join(queries, " UNION ALL "), maxLoggedKeys+1, inScope)
 	}
-	s.loadLoggedKeys = formatLoad(slices.Concat(logged, s.listOwnLogQueries(w, "true"), []string{`SELECT unnest($2::text[])`}))
+	s.loadLoggedKeys = formatLoad(slices.Concat(logged, s.listOwnLogQueries(w, isOutdated), []string{`SELECT unnest($2::text[]) WHERE $3::text IS DISTINCT FROM ''`}))
 	logged = append(logged, s.listOwnLogQueries(w, `pgland_transaction_id < (SELECT $2::text::xid8)`)...)
 	s.listLoggedKeys = fmt.Sprintf(`SELECT ROW(k.*)::text FROM unnest(ARRAY(SELECT DISTINCT origin COLLATE "C" FROM (%s) q (origin) LIMIT %d)::%s[]) k
 		WHERE $2::text IS NOT NULL AND %s ORDER BY %s`,
@@ -333,7 +337,7 @@ func (s *script) listRepairStatements(hasMirror bool) []string {
 
 // listOtherStatements returns those that only the workers repeat.
 func (s *script) listOtherStatements() []string {
-	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys, s.listLoggedKeys, s.listRangeUpdates})
+	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys, s.listLoggedKeys, s.listHotVersions, s.listRangeUpdates})
 	for _, step := range s.repairSteps {
 		statements = append(statements, step.deferSQL)
 	}

@@ -99,13 +99,16 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 			continue
 		}
 		workers := j.workers
-		// In a comparison, only the first worker has the derived tables' rows.
-		if s.table == nil || (j.findings != nil && len(s.inputs) > 0) {
+		// In a comparison, only the first worker has the derived tables' rows, except for constant ones.
+		if s.table == nil || (j.findings != nil && slices.ContainsFunc(s.inputs, func(input *unit) bool { return !input.isConstant })) {
 			workers = workers[:1]
 		}
 		err := j.stageUnit(ctx, s, workers, limiter)
 		if err == nil && j.findings != nil {
 			err = gatherDerivedRows(ctx, s.unit, workers)
+		}
+		if err == nil && j.findings != nil && s.isConstant {
+			err = shareDerivedRows(ctx, s.unit, j.workers)
 		}
 		if err != nil {
 			return err

@@ -48,6 +48,8 @@ type swap struct {
 	clearSQL string
 	// hasLockingRound is true if the current fence begins with one.
 	hasLockingRound bool
+	// hotVersions is nil unless that round has completed.
+	hotVersions map[*script]*string
 }
 
 func (s *swap) ListFencedSteps() []execution.Step { return s.fenced }
@@ -139,7 +141,7 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 	if err := s.warmFence(ctx, session, false); err != nil {
 		return err
 	}
-	if err := s.measureEmptyRepair(ctx); err != nil {
+	if err := s.prepareDividedRounds(ctx); err != nil {
 		return err
 	}
 	return s.waitWithinAttempt(ctx)
@@ -209,6 +211,7 @@ func (s *swap) GetFencedSQL(step execution.Step) string { return s.fencedSQL[ste
 // first here and then by QueueSwap.
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
+	s.hotVersions = nil
 	batch := &pgx.Batch{}
 	err := s.prepareTableLocks(ctx, batch, swapLockMode)
 	if err != nil {
@@ -313,14 +316,23 @@ func (s *swap) LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func(
 // QueueRepair runs the fenced steps after the repair, when the secret is gone.
 // The plan expects from the rehearsal that they leave the staged tables alone.
 // Only this execution can prove it.
-func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
-	s.repair = &stagingBatch{Batch: batch, job: s.job, mode: modeSwap}
+func (s *swap) QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFencedSteps func()) error {
+	s.repair = &stagingBatch{Batch: batch, job: s.job, mode: modeSwap, hotVersions: s.hotVersions}
 	if s.mirror.isNeeded {
 		s.repair.mode = modeFinal
 	}
 	s.repair.queueEntry()
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
-	s.repair.queueRepair()
+	// A round trip takes less time than the steps of one unit without keys.
+	if len(s.listRepairedScripts()) == 1 && s.hotVersions == nil {
+		s.repair.queueRepair()
+	} else {
+		err := sendBatch()
+		if err != nil {
+			return err
+		}
+		s.repair.queueRepairOf(s.repair.loadedScripts)
+	}
 	s.repair.queueRowCounts(&s.rowDifferences)
 	if s.mirror.isNeeded {
 		s.repair.queueMirrorCoverageCheck(s.mirror.startSnapshot)
@@ -328,7 +340,7 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 	s.repair.queueFencedInserts()
 	s.repair.queueExit()
 	if len(s.fenced) == 0 {
-		return
+		return nil
 	}
 	stagedOIDs := s.listSwappedOIDs()
 	var before, after int64
@@ -343,6 +355,7 @@ func (s *swap) QueueRepair(batch *pgx.Batch, queueFencedSteps func()) {
 			Message: "a step that is not staged accessed a staged table, which it did not do in the rehearsal",
 		}
 	})
+	return nil
 }
 
 func (s *swap) CompleteResult(result *model.Result) error {

@@ -239,7 +239,7 @@ func (p *plan) listCaptureDefinitions(w workspace, t *table) []string {
 		capture := w.expand(t, `INSERT INTO {replaced} SELECT current_setting('pgland.staged_statement')::integer, %t, %s FROM old_rows`,
 			event == "DELETE", t.formatComputedColumns(columns))
 		definitions = append(definitions, w.expand(t, `CREATE TRIGGER capture_%s AFTER %[1]s ON {work} REFERENCING OLD TABLE AS old_rows
-			EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, event, syntax.QuoteLiteral(capture)))
+			WHEN (current_setting('pgland.staged_statement') <> '%s') EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, event, clearingPosition, syntax.QuoteLiteral(capture)))
 	}
 	if len(t.triggers) > 0 {
 		definitions = append(definitions, w.expand(t, `CREATE TRIGGER protect AFTER UPDATE ON {work} FOR EACH ROW WHEN (NOT record_image_eq(ROW(%s), ROW(%s)))

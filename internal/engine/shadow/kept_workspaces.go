@@ -1,0 +1,82 @@
+package shadow
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/panics"
+)
+
+// A worker's workspace is truncated at each commit. That takes about 2 ms, sends invalidations to every backend, and
+// discards the plans that read an indexed relation. The short rounds before a fence therefore use workspaces that
+// keep their rows, and delete those. Their files only grow, so they are truncated before each fence's rounds.
+
+const (
+	// maxDeletedKeys is the number of keys for each worker after which kept workspaces are truncated in any case.
+	maxDeletedKeys = 50_000
+	// clearingPosition is the position of no statement. The workspace does not capture its deletions.
+	clearingPosition = "0"
+
+	formatClearingSQL = `SELECT 'TRUNCATE ' || string_agg(oid::regclass::text, ', '),
+		  'WITH ' || string_agg(format('%I AS (DELETE FROM %s)', 'deleted_' || oid, oid::regclass), ', ') || ' SELECT'
+		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`
+)
+
+// keptWorkspaces is the zero value while commits truncate the workers' workspaces.
+type keptWorkspaces struct {
+	truncateSQL string
+	deleteSQL   string
+	// keyCount is the number of keys that were repaired since the last truncation.
+	keyCount int64
+}
+
+// resetWorkspaces gives the workers empty workspaces that keep their rows, unless a deletion would fire a trigger of the user's.
+func (j *job) resetWorkspaces(ctx context.Context) error {
+	if slices.ContainsFunc(j.tables, func(t *table) bool { return t.writes.Deletes && len(t.triggers) > 0 }) {
+		return nil
+	}
+	var group panics.Group
+	group.SetLimit(2 * maxStartingWorkers)
+	for _, worker := range j.workers {
+		group.Go(func() error {
+			connection := worker.GetConnection()
+			if j.keptWorkspaces.truncateSQL != "" {
+				_, err := connection.Exec(ctx, j.keptWorkspaces.truncateSQL)
+				return err
+			}
+			_, err := connection.Exec(ctx, `DISCARD TEMP`)
+			if err != nil {
+				return err
+			}
+			return j.createWorkspace(ctx, connection, "PRESERVE ROWS")
+		})
+	}
+	err := group.Wait()
+	j.keptWorkspaces.keyCount = 0
+	if err == nil && j.keptWorkspaces.truncateSQL == "" {
+		err = j.workers[0].GetConnection().QueryRow(ctx, formatClearingSQL).Scan(&j.keptWorkspaces.truncateSQL, &j.keptWorkspaces.deleteSQL)
+	}
+	if err != nil {
+		// Only some workers may have a workspace.
+		return &restartError{cause: err.Error(), isInterruption: j.hasLostSession()}
+	}
+	return nil
+}
+
+// limitWorkspaces follows a round of keyCount keys.
+func (j *job) limitWorkspaces(ctx context.Context, keyCount int64) error {
+	j.keptWorkspaces.keyCount += keyCount
+	if j.keptWorkspaces.truncateSQL == "" || j.keptWorkspaces.keyCount < maxDeletedKeys*int64(len(j.workers)) {
+		return nil
+	}
+	return j.resetWorkspaces(ctx)
+}
+
+// queueWorkerRepair calls queueWrites, which repairs keys in a worker's workspace, and empties that.
+func (b *stagingBatch) queueWorkerRepair(queueWrites func()) {
+	b.queueKeepingMarks(queueWrites)
+	if b.job.keptWorkspaces.deleteSQL != "" {
+		b.Queue(labelRowsSQL, clearingPosition)
+		b.Queue(b.job.keptWorkspaces.deleteSQL)
+	}
+}
