@@ -44,7 +44,8 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 				_, err := connection.Exec(ctx, j.keptWorkspaces.truncateSQL)
 				return err
 			}
-			_, err := connection.Exec(ctx, `DISCARD TEMP`)
+			// A plan that only names the row type of a relation does not depend on that.
+			_, err := connection.Exec(ctx, `DISCARD TEMP; DISCARD PLANS`)
 			if err != nil {
 				return err
 			}
