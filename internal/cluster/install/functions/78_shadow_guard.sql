@@ -108,9 +108,10 @@ END $$;
 -- Follows the swap of leaf. It returns false, or raises an error for a snapshot that does not see the swap.
 -- The mirror helps only a READ COMMITTED statement. A longer transaction can have read the old file, and its predicate locks are on that.
 CREATE OR REPLACE FUNCTION pgland_shadow.reject_old_snapshot(job bigint, leaf regclass, is_scan boolean) RETURNS boolean
-LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' SET jit = off AS $$
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' SET jit = off
+SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  is_old boolean := EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL);
+  is_old boolean;
   frames text;
 BEGIN
   -- A cached plan does not evaluate the guard, and the session's next transaction could import an older snapshot.
@@ -120,13 +121,26 @@ BEGIN
   IF current_setting('transaction_isolation') IN ('read committed', 'read uncommitted') THEN
     GET DIAGNOSTICS frames = PG_CONTEXT;
     frames := array_to_string((string_to_array(frames, E'\n'))[3:], E'\n'); -- Omits this function and guard_J.
-    is_old := is_old AND is_scan AND NOT pgland_shadow.sees_mirrored_rows(job, leaf);
-    IF NOT is_scan OR (frames = '' AND NOT is_old) OR pgland_shadow.renews_snapshot(frames) THEN
+    -- The sessions that the swap has blocked all run this at once, so the usual cases come first, and need few plans.
+    IF NOT is_scan OR split_part(frames, E'\n', 1) LIKE 'SQL statement "SELECT 1 FROM % FOR KEY SHARE OF x%' THEN
+      RETURN false;
+    END IF;
+    PERFORM FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL;
+    is_old := FOUND;
+    IF frames = '' THEN
+      IF NOT is_old OR pgland_shadow.is_planning_client_query() THEN
+        RETURN false;
+      END IF;
+    ELSIF pgland_shadow.renews_snapshot(frames) THEN
+      RETURN false;
+    END IF;
+    is_old := is_old AND NOT pgland_shadow.sees_mirrored_rows(job, leaf);
+    IF frames = '' AND NOT is_old THEN
       RETURN false;
     END IF;
     PERFORM pgland_shadow.discard_reusable_plan(job);
-  ELSIF NOT is_old THEN
-    is_old := pgland_shadow.is_transaction_older(job);
+  ELSE
+    is_old := EXISTS (SELECT FROM pgland_shadow.jobs WHERE id = job AND transaction_id IS NULL) OR pgland_shadow.is_transaction_older(job);
   END IF;
   IF NOT is_old THEN
     RETURN false;

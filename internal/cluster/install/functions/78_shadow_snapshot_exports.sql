@@ -17,8 +17,15 @@ END $$;
 -- replication slot exports its snapshot without pg_export_snapshot, and before it releases the slot.
 CREATE OR REPLACE FUNCTION pgland_shadow.can_import_old_snapshot(job bigint) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF EXISTS (SELECT FROM pg_get_replication_slots() slot JOIN pg_stat_get_wal_senders() sender ON sender.pid = slot.active_pid
-             WHERE sender.state = 'startup' AND slot.datoid = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
+  -- Every session calls this at once after a swap, and planning the joins below would take each 2 ms.
+  PERFORM FROM pg_stat_get_wal_senders() WHERE state = 'startup';
+  IF NOT FOUND THEN
+    PERFORM pg_ls_dir('pg_snapshots');
+    IF NOT FOUND THEN
+      RETURN false;
+    END IF;
+  ELSIF EXISTS (SELECT FROM pg_get_replication_slots() slot JOIN pg_stat_get_wal_senders() sender ON sender.pid = slot.active_pid
+                WHERE sender.state = 'startup' AND slot.datoid = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
     RETURN true;
   END IF;
   RETURN EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots() exported (oldest_id)
