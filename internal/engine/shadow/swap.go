@@ -61,8 +61,10 @@ func (s *swap) GetProgram() *execution.Program {
 }
 
 func (s *swap) NeedsGate() bool {
-	return len(s.fenced) > 0 || s.writesInPlace || slices.ContainsFunc(s.units, func(u *unit) bool { return u.table != nil && !u.table.isSwapped() }) ||
-		slices.ContainsFunc(s.listLiveLookups(), func(read lookup) bool { return !s.isWhollySwapped(read.root.OID) })
+	isPolled := func(rootOID uint32) bool { return slices.Contains(s.polledTables, s.findTable(rootOID)) }
+	isUnlocked := func(t *table) bool { return (t.isInPlace || t.unit != nil) && !t.isSwapped() && !isPolled(t.OID) }
+	return len(s.fenced) > 0 || slices.ContainsFunc(s.tables, isUnlocked) ||
+		slices.ContainsFunc(s.listLiveLookups(), func(read lookup) bool { return !s.isWhollySwapped(read.root.OID) && !isPolled(read.root.OID) })
 }
 
 // PrepareSession creates a workspace. Emptying a temporary table at commit would
