@@ -36,7 +36,7 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 		return nil
 	}
 	var group panics.Group
-	group.SetLimit(2 * maxStartingWorkers)
+	group.SetLimit(maxStartingWorkers)
 	for _, worker := range j.workers {
 		group.Go(func() error {
 			connection := worker.GetConnection()
@@ -59,7 +59,7 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 	}
 	if err != nil {
 		// Only some workers may have a workspace.
-		return &restartError{cause: err.Error(), isInterruption: j.hasLostSession()}
+		return &restartError{cause: err.Error(), isInterruption: j.hasLostSession(ctx)}
 	}
 	return nil
 }
