@@ -111,6 +111,7 @@ func (s *Stager) isSwapVisible(ctx context.Context, control *pgx.Conn, jobID int
 
 // analyzeTables follows a swap, which changes neither the planner's statistics nor the counters by which autovacuum would update them.
 func (s *Stager) analyzeTables(ctx context.Context, control *pgx.Conn, jobID int64) error {
+	s.waitForCustomers(ctx)
 	for hasAnalyzed := true; hasAnalyzed; {
 		err := control.QueryRow(ctx, `SELECT pgland_shadow.analyze_swapped_table($1)`, jobID).Scan(&hasAnalyzed)
 		if isConflict(err) {

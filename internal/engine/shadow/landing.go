@@ -260,7 +260,9 @@ func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outc
 	for deadline := time.Now().Add(minAttemptWait); isContention(err) && l.job.mirror.isRunning() && time.Now().Before(deadline); {
 		outcome, err = l.fence.Attempt(ctx)
 	}
-	if err != nil {
+	if err == nil {
+		l.job.releaseWorkers()
+	} else {
 		// Customers need not pay for the mirror until the next attempt. If this fails, it expires.
 		_ = l.job.stopMirror(ctx)
 	}

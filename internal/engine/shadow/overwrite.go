@@ -27,6 +27,10 @@ func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
 		return ""
 	}
 	isUnchanged := p.formatIsUnchanged(t, isRange)
+	// Only a write of the row itself then causes its repair.
+	if !isRange && len(u.lookups)+len(u.inputs)+len(u.copyGuards) == 0 && !p.canConflict() {
+		isUnchanged = "false"
+	}
 	condition := "true"
 	if p.program.Overwrites.SkipsUnchangedRows(t.Table) {
 		condition = "NOT " + isUnchanged

@@ -149,6 +149,18 @@ BEGIN
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 
+-- Compiles and plans what the guard runs after the swap of job. That takes a session about 3 ms, and all of them would do it at once.
+-- The log's trigger calls this in one transaction of 100. Another isolation level could get a predicate lock or the guard's error.
+CREATE OR REPLACE FUNCTION pgland_shadow.warm_guard(job bigint) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('transaction_isolation') = 'read committed' THEN
+    PERFORM pgland_shadow.reject_old_snapshot(job, NULL, false), pgland_shadow.is_planning_client_query(), (SELECT transaction_id FROM pgland_shadow.jobs WHERE id = job);
+  END IF;
+  RETURN false;
+EXCEPTION WHEN OTHERS THEN
+  RETURN false; -- In a restored dump, the trigger's owner can lack the privileges.
+END $$;
+
 -- The swap renames the index of the gate to swapped_J. Until then, guard_J reads no table. In a restored dump the
 -- gate has another OID, and guard_J uses nothing in this schema, which may be incomplete or inaccessible there.
 CREATE OR REPLACE FUNCTION pgland_shadow.create_guard_function(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
