@@ -161,7 +161,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	isLikelyPlan := estimate != nil && estimate.IsCheaper(estimate.Duration, writeDuration)
 	// A landing that compares executes the file again. That is the faster way while the comparison mostly reads unchanged rows.
 	isMostlyUnchanged := assessment.CopiedRowCount > maxComparedRowRatio*assessment.WrittenRowCount
-	assessment.IsCompared = a.MustCompare || (isLikelyPlan && !(isMostlyUnchanged && writeDuration < estimate.Duration))
+	assessment.IsCompared = a.MustCompare || (isLikelyPlan && (!isMostlyUnchanged || writeDuration >= estimate.Duration))
 	if !assessment.IsCompared {
 		return nil
 	}
