@@ -87,7 +87,7 @@ func (a *assessor) remeasureStatements(ctx context.Context) error {
 	for _, index := range fastIndexes {
 		total += a.evidence.Durations[index]
 	}
-	if total >= minKeptScanDuration || execution.SumDurations(a.evidence.Durations) < 2*minKeptScanDuration {
+	if len(fastIndexes) == 0 || total >= minKeptScanDuration || execution.SumDurations(a.evidence.Durations) < 2*minKeptScanDuration {
 		return nil
 	}
 	err := a.Rewind(ctx)

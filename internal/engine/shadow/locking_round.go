@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,8 +25,8 @@ import (
 const (
 	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
 	maxDrainWait = 9 * time.Millisecond
-	// A fence has a fair chance without a locking round if its keys take at most maxFencedKeyTime.
-	maxFencedKeyTime = 12 * time.Millisecond
+	// A fence has a fair chance without a locking round if one session repairs the keys of a round in maxFencedRepair.
+	maxFencedRepair = 16 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
 	maxPartDuration = 18 * time.Millisecond
 	// isDrainedSQL is true if the process $2 waits for a table, and no other writes one of the tables $1.
@@ -37,58 +38,50 @@ const (
 type roundTimes struct {
 	// parts has the duration of each part of the last round. It is empty unless that was a divided one.
 	parts []time.Duration
-	// empty is the shortest measured repair of no key, or 0.
-	empty time.Duration
-}
-
-// favorsLockingRound is true if one session would need too long for the keys of all parts, and the slowest part did not.
-func (t roundTimes) favorsLockingRound() bool {
-	var keyTime time.Duration
-	var longest time.Duration
-	for _, duration := range t.parts {
-		keyTime += duration - t.empty
-		longest = max(longest, duration)
-	}
-	return keyTime > max(longest, maxFencedKeyTime) && longest < maxPartDuration
+	// isTooSlowUndivided is the result of prepareDividedRounds.
+	isTooSlowUndivided bool
 }
 
 // needsLockingRound follows catchUp. Under a mirror, customers' transactions lock the copies.
 func (j *job) needsLockingRound() bool {
-	return !j.mirror.isNeeded && (j.limits.forcesLockingRound || j.roundTimes.favorsLockingRound())
+	times := j.roundTimes
+	isFaster := times.isTooSlowUndivided && len(times.parts) > 0 && slices.Max(times.parts) < maxPartDuration
+	return !j.mirror.isNeeded && (j.limits.forcesLockingRound || isFaster)
 }
 
-// prepareDividedRounds resets the workspaces and updates j.roundTimes.empty, if the last round was divided.
+// prepareDividedRounds precedes a fence's transaction. If the last round was divided, it resets
+// the workspaces, and times one session's repair of as many keys as the fence would get.
 func (j *job) prepareDividedRounds(ctx context.Context) error {
 	if len(j.roundTimes.parts) == 0 || j.mirror.isNeeded {
 		return nil
 	}
 	err := j.resetWorkspaces(ctx)
-	// The first repair makes the plans.
-	for range 2 {
-		if err == nil {
-			err = j.measureEmptyRepair(ctx)
-		}
+	if err == nil {
+		err = j.catchUp(ctx)
 	}
-	return err
-}
-
-func (j *job) measureEmptyRepair(ctx context.Context) error {
-	batch := j.beginBatch()
-	batch.queueWorkerRepair(batch.queueRepair)
+	if err != nil {
+		return err
+	}
+	current, err := j.beginRound(ctx, unlimitedEndID)
+	if err != nil {
+		return err
+	}
+	defer j.workers[0].Rollback(ctx)
+	j.roundTimes.isTooSlowUndivided = true
+	if current.keyCount > j.limits.maxRoundKeys {
+		return nil
+	}
 	startedAt := time.Now()
-	err := batch.commit(ctx, j.workers[0])
-	elapsed := time.Since(startedAt)
-	j.roundTimes.empty = min(cmp.Or(j.roundTimes.empty, elapsed), elapsed)
+	err = j.repairUndivided(ctx, current)
+	j.roundTimes.isTooSlowUndivided = time.Since(startedAt) > maxFencedRepair
+	if isConflict(err) {
+		return nil
+	}
 	return err
 }
 
 // lockDuringRound returns once the fence has the tables' locks or has failed, and the round has ended.
 func (s *swap) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
-	// The start of a fence can wait.
-	err := sendBatch()
-	if err != nil {
-		return err
-	}
 	workers := s.reserveWorkers(ctx)
 	s.queueTableLocks(batch, swapLockMode, len(workers) > 0)
 	var round panics.Group

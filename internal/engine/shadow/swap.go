@@ -300,6 +300,13 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 }
 
 func (s *swap) LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
+	// The start of a fence can wait, and other sessions must lock at the same time as this one.
+	if s.hasLockingRound || s.getAwaitedRoot() != nil {
+		err := sendBatch()
+		if err != nil {
+			return err
+		}
+	}
 	if s.hasLockingRound {
 		err := s.lockDuringRound(ctx, batch, sendBatch)
 		s.queueMarkerRemoval(batch, false)

@@ -43,6 +43,8 @@ BEGIN
   LOOP
     EXECUTE statement;
   END LOOP;
+  -- This makes the plan for the fence.
+  PERFORM pgland_shadow.wait_for_lock_queue(roots, awaited_root, lock_mode, '0') WHERE awaited_root IS NOT NULL;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.list_roots(job bigint, lock_mode text) RETURNS regclass[]
@@ -67,6 +69,30 @@ BEGIN
   END IF;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   NULL;
+END $$;
+
+-- Precedes the request for awaited_root. It waits for up to timeout until request_lock has queued, and each holder of another of roots
+-- holds awaited_root too. Such a holder would otherwise wait behind the fence, and keep its table.
+--
+-- It returns false if too many holders of awaited_root are queued for another root. A deadlock check moves those ahead while it blocks
+-- every lock request on the server, in a time that grows with the cube of their number: up to 8 ms for 20, and 260 ms for 60.
+CREATE OR REPLACE FUNCTION pgland_shadow.wait_for_lock_queue(roots oid[], awaited_root oid, lock_mode text, timeout interval) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  max_queued_count constant integer := 20;
+  deadline timestamptz := clock_timestamp() + timeout;
+  requested_mode text := replace(initcap(lock_mode), ' ', '') || 'Lock';
+  queued_count bigint;
+  is_ready boolean;
+BEGIN
+  LOOP
+    SELECT count(*) FILTER (WHERE holds_awaited AND is_queued), bool_or(is_request) AND NOT bool_or(holds_other AND NOT holds_awaited) INTO queued_count, is_ready
+      FROM (SELECT bool_or(granted AND relation = awaited_root) AS holds_awaited, bool_or(granted AND relation <> awaited_root) AS holds_other,
+              bool_or(NOT granted) AS is_queued, bool_or(NOT granted AND mode = requested_mode) AS is_request
+            FROM pg_lock_status() WHERE locktype = 'relation' AND relation = ANY (roots) AND mode <> 'SIReadLock' AND pid <> pg_backend_pid() GROUP BY pid) sessions;
+    EXIT WHEN is_ready OR queued_count > max_queued_count / 3 OR clock_timestamp() >= deadline;
+  END LOOP;
+  RETURN queued_count <= max_queued_count;
 END $$;
 
 -- Locks the tables that will be swapped, their copies and the polled tables. A statement on a
@@ -100,8 +126,10 @@ BEGIN
   -- A failure releases the roots.
   LOOP
     BEGIN
-      -- A transaction that holds another root gets time to lock this one, or it would keep that root until the fence has failed.
-      PERFORM pg_sleep(0.001) WHERE awaited_root IS NOT NULL;
+      IF awaited_root IS NOT NULL AND NOT pgland_shadow.wait_for_lock_queue(roots, awaited_root, lock_mode, '3 ms') THEN
+        deadline := '-infinity';
+        RAISE 'too many transactions hold one table and wait for another' USING ERRCODE = 'lock_not_available';
+      END IF;
       FOREACH root IN ARRAY roots LOOP
         EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', root, lock_mode, CASE WHEN root <> awaited_root THEN 'NOWAIT' END);
       END LOOP;
@@ -110,7 +138,7 @@ BEGIN
       IF awaited_root IS NULL OR clock_timestamp() > deadline THEN
         RAISE;
       END IF;
-      PERFORM set_config('lock_timeout', greatest(ceil(extract(milliseconds FROM deadline - clock_timestamp())), 2)::text, true);
+      PERFORM set_config('lock_timeout', greatest(ceil(extract(milliseconds FROM deadline - clock_timestamp())), 2)::text, true), pg_sleep(0.001);
     END;
   END LOOP;
   EXECUTE format('LOCK TABLE %s IN %s MODE', concat_ws(', ', leaves, polled_tables), lock_mode);
