@@ -128,7 +128,7 @@ func (s *swap) PrepareTransaction(ctx context.Context, session *execution.Sessio
 	if s.needsMirror() {
 		return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "commands that keep their snapshot wait at each fence"}
 	}
-	if err := cmp.Or(s.verifyClock(ctx), s.checkMirror(ctx)); err != nil {
+	if err := cmp.Or(s.verifyClock(ctx), s.checkMirror(ctx), s.findRangeConflict(ctx)); err != nil {
 		return err
 	}
 	if s.mirror.isNeeded && !s.mirror.isRunning() {
