@@ -72,11 +72,11 @@ func (h *heartbeatHistory) getUninterruptedDuration(now time.Time) time.Duration
 }
 
 // formatOwnerAlive is the SQL condition that a server other than serverID keeps the rehearsal of the proposal p.
-// It may be silent for timeout. Unless it has restarted, it may also be silent for as long as that rehearsal
-// had run, and then only uninterruptedDuration counts. Each argument is an SQL parameter.
+// It may be silent for timeout. Unless it has restarted, it may also be silent for as long as a rehearsal in its
+// own process had run, and then only uninterruptedDuration counts. Each argument is an SQL parameter.
 func formatOwnerAlive(serverID, timeout, uninterruptedDuration string) string {
 	return fmt.Sprintf(`EXISTS (SELECT FROM pgland.servers s WHERE s.id = p.lease_owner AND s.id <> %s AND (%s
-		OR p.state = 'rehearsing' AND least(greatest(now() - s.heartbeat_at, s.heartbeat_at - now()), %s::interval)
+		OR p.state = 'rehearsing' AND p.rehearsal_host_seed IS NULL AND least(greatest(now() - s.heartbeat_at, s.heartbeat_at - now()), %s::interval)
 		     < ALL (ARRAY[s.heartbeat_at - p.rehearsal_started_at, '%s'])
 		   AND NOT EXISTS (SELECT FROM pgland.servers successor WHERE successor.name = s.name AND successor.heartbeat_at > s.heartbeat_at)))`,
 		serverID, isRecent(timeout), uninterruptedDuration, maxTakeoverDelay)
