@@ -26,6 +26,8 @@ const (
 	causeShutdown  = "shutdown"
 )
 
+const maxReservationWait = time.Second
+
 // branch is an open branch.
 type branch struct {
 	id, principal string
@@ -62,12 +64,14 @@ type branchSet struct {
 	count           int
 	principalCounts map[string]int
 	isClosed        bool
+	// released is closed and replaced when count falls.
+	released chan struct{}
 }
 
 func newBranchSet(config Config, servers *serverPool, metrics *metrics, logger *slog.Logger) *branchSet {
 	return &branchSet{
 		config: config, servers: servers, metrics: metrics, logger: logger,
-		branches: map[string]*branch{}, dropReasons: map[string]string{}, principalCounts: map[string]int{},
+		branches: map[string]*branch{}, dropReasons: map[string]string{}, principalCounts: map[string]int{}, released: make(chan struct{}),
 	}
 }
 
@@ -75,6 +79,37 @@ func (s *branchSet) getCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.count
+}
+
+// waitAndReserve is reserve, except that it waits up to maxReservationWait at a limit while other requests of
+// principal are in progress. Those of a burst end within milliseconds of each other, whereas a client's retries back off.
+func (s *branchSet) waitAndReserve(ctx context.Context, principal string) error {
+	ctx, cancel := context.WithTimeout(ctx, maxReservationWait)
+	defer cancel()
+	for {
+		released, hasPendingRequest := s.getPendingState(principal)
+		err := s.reserve(principal)
+		if err == nil || !hasPendingRequest {
+			return err
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+func (s *branchSet) getPendingState(principal string) (released <-chan struct{}, hasPendingRequest bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pendingCount := s.principalCounts[principal]
+	for _, current := range s.branches {
+		if current.principal == principal {
+			pendingCount--
+		}
+	}
+	return s.released, pendingCount > 0
 }
 
 // reserve counts a branch that is about to be opened. The caller then calls
@@ -98,6 +133,8 @@ func (s *branchSet) cancelReservation(principal string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.count--
+	close(s.released)
+	s.released = make(chan struct{})
 	if s.principalCounts[principal]--; s.principalCounts[principal] == 0 {
 		delete(s.principalCounts, principal)
 	}

@@ -19,7 +19,7 @@ func (h *host) openBranch(ctx context.Context, request hostapi.OpenRequest) (_ *
 	if err := h.checkAdmission(request); err != nil {
 		return nil, err
 	}
-	if err := h.branches.reserve(request.Principal); err != nil {
+	if err := h.branches.waitAndReserve(ctx, request.Principal); err != nil {
 		return nil, err
 	}
 	defer func() {
