@@ -144,6 +144,15 @@ func TestStoppedMigrationKeepsItsLandedPartsAndRemovesTheRest(t *testing.T) {
 	h.execute("UPDATE wallets SET status = 'frozen' WHERE id = 1")
 	h.landWithReason(id, model.ReasonOverwrite)
 
+	// The primary's rows would get another now() than the rehearsal's, so the file is refused before its first step.
+	const timeSource = "-- pgland:migration\nALTER TABLE wallets ADD opened_at timestamptz DEFAULT now();\nUPDATE wallets SET opened_at = '2020-01-01' WHERE id = 1;\n"
+	const directive = "-- pgland:overwrite public.wallets.opened_at"
+	refused, err = h.api.Rehearse(h.ctx, client.Submission{Source: timeSource}, nil)
+	require.NoError(t, err)
+	require.Equal(t, model.ReasonOverwrite, refused.Reason)
+	require.Contains(t, refused.Verdict.Refusal.Hint, directive)
+	h.landWithReason(h.rehearseAfter("", timeSource+directive).ID, "")
+
 	// The index build waits for an open transaction when the migration is cancelled.
 	id = h.rehearseAfter("", "-- pgland:migration\nCREATE INDEX ON wallets (points);").ID
 	writer := h.lockRows("wallets WHERE id = 1")

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,6 +54,7 @@ func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequ
 			return store.Update{}, err
 		}
 		evidence.Parts = append(evidence.Parts, nil)
+		update.Refusal = cmp.Or(update.Refusal, schema.CheckOverwrites(evidence.Baseline.ListRisks()))
 	}
 	if update.Refusal == nil {
 		steps, err = schema.Apply(ctx, file.Migration.After)

@@ -44,6 +44,12 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 			}
 		}
 		guard.SetActivity("changing the schema")
+		if slices.Contains(tables, transaction.Table) {
+			err := w.session.warmUp(ctx, transaction.Table)
+			if err != nil {
+				return err
+			}
+		}
 		if !w.isCleanup {
 			preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
 			if isLast {

@@ -111,6 +111,10 @@ func TestStepCommitsOnlyUnderItsLeaseAndOnlyOnce(t *testing.T) {
 	outdated := request
 	outdated.Token = 0
 	require.ErrorIs(t, f.lander.Land(t.Context(), outdated), store.ErrLeaseLost)
+	f.primary.Exec(t, `UPDATE pgland.proposals SET land_at = now() + interval '1 day'`)
+	require.Equal(t, sqlstate.Held, sqlstate.GetCode(f.lander.Land(t.Context(), request)))
+	require.NotContains(t, dumpDatabase(t, f.primary), "accounts_balance_check")
+	f.primary.Exec(t, `UPDATE pgland.proposals SET land_at = NULL`)
 	require.NoError(t, f.lander.Land(t.Context(), request))
 	landed := dumpDatabase(t, f.primary)
 	require.NotContains(t, landed, "COMMENT ON CONSTRAINT")

@@ -26,6 +26,9 @@ type Rehearser struct {
 	// ChangedTables names the tables that Apply has created or altered, or the roots of such partitions.
 	ChangedTables []string
 
+	// unrepeatableColumns have another value in the existing rows of the primary than in those of the branch.
+	unrepeatableColumns []addedColumn
+
 	initial        []schemastep.Object
 	statementCount int
 }
@@ -87,6 +90,10 @@ func (r *Rehearser) applyStatement(ctx context.Context, current *session, statem
 	difference := schemastep.FindDifference(observation.After, actual)
 	if difference != "" {
 		return nil, newStatementRefusal(statement, errors.New("its online steps give another schema: "+difference))
+	}
+	err = r.addUnrepeatableColumns(ctx, current, statement.Line, schemastep.ListUnrepeatableColumns(observation.After, actual))
+	if err != nil {
+		return nil, err
 	}
 	err = current.GetConnection().QueryRow(ctx, `
 		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace

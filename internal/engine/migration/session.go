@@ -21,6 +21,7 @@ type session struct {
 	*execution.Session
 	// secret authorizes the verdict.
 	secret string
+	isWarm bool
 }
 
 func connect(ctx context.Context, config *pgx.ConnConfig, role, applicationName string) (*session, error) {
@@ -50,6 +51,15 @@ func (s *session) execute(ctx context.Context, statements ...string) error {
 		}
 	}
 	return nil
+}
+
+// warmUp compiles the event triggers and loads their caches, by a command on table that blocks no writer and is rolled back.
+func (s *session) warmUp(ctx context.Context, table string) error {
+	if s.isWarm {
+		return nil
+	}
+	s.isWarm = true
+	return s.execute(ctx, "SAVEPOINT warm_up", "ALTER TABLE IF EXISTS ONLY "+table+" RESET (fillfactor)", "ROLLBACK TO warm_up", "RELEASE warm_up")
 }
 
 // translateError returns a *model.Refusal if err is an error of the SQL for line, unless it is transient.

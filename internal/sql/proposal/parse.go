@@ -227,6 +227,9 @@ func (p *fileParser) parseSection(current section) error {
 	}
 	// A script's COMMIT can follow its checks.
 	for _, statement := range statements[1:] {
+		if p.migration.directiveLine > 0 && p.isSchemaStep(statement.node) {
+			return newError(p.getLine(statement.start), "pgland:%s takes one query; put the line `-- pgland:change` before this statement", current.name)
+		}
 		if p.explainOmission(statement.node) != commitNote {
 			return newError(p.getLine(statement.start), "pgland:%s takes one query; give this one its own directive", current.name)
 		}

@@ -42,6 +42,8 @@ type Object struct {
 	Privileges string
 	// Properties has the remaining state that pg_dump prints.
 	Properties string
+	// MissingValue is that of a column in the rows that are older than it. No comparison includes it.
+	MissingValue string
 }
 
 // ObjectsQuery describes the application's schema.
@@ -64,11 +66,12 @@ const ObjectsQuery = `
 	  FROM relations r JOIN pg_catalog.pg_constraint c ON conrelid = r.oid
 	  -- A foreign key has such a row for each referenced partition.
 	  WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_constraint parent WHERE parent.oid = c.conparentid AND parent.conrelid = c.conrelid))
-	SELECT kind, o.oid, coalesce(parent_oid, 0), table_oid, nspname::text, relname::text, name::text, relkind = 'p', relfilenode, is_not_null, definition, coalesce(privileges, ''), properties
+	SELECT kind, o.oid, coalesce(parent_oid, 0), table_oid, nspname::text, relname::text, name::text, relkind = 'p', relfilenode, is_not_null, definition, coalesce(privileges, ''), properties,
+	  coalesce(CASE kind WHEN 'column' THEN (SELECT attmissingval::text FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, '')
 	FROM objects o JOIN relations r ON r.oid = table_oid
 	UNION ALL
 	SELECT 'type', t.oid, 0, t.oid, nspname, typname, typname, false, 0, false,
-	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), ''
+	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', ''
 	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype = 'e' OR typacl IS NOT NULL`
 
 // objectKey identifies an object in two executions, which assign different OIDs.
@@ -137,6 +140,17 @@ func (o Observation) listAdded() (added []Object) {
 	}
 	slices.SortStableFunc(added, func(left, right Object) int { return cmp.Compare(left.OID, right.OID) })
 	return added
+}
+
+// ListUnrepeatableColumns returns the columns of actual whose existing rows got another value than in expected, as from DEFAULT now().
+func ListUnrepeatableColumns(expected, actual []Object) (columns []Object) {
+	expectedByKey := indexObjects(expected)
+	for _, object := range actual {
+		if object.MissingValue != expectedByKey[object.getKey()].MissingValue {
+			columns = append(columns, object)
+		}
+	}
+	return columns
 }
 
 // ListChangedTables returns the OIDs in current of the tables that differ from initial.
