@@ -26,3 +26,17 @@ would have had the wrong name. A constraint has its real name, and a comment as 
 **Search before adding a check.** `NOT VALID` makes a customer's update of a violating row fail. A backfill followed by `SET NOT NULL` beside inserts of `NULL` would have caused such errors until the cleanup. The search costs a second scan.
 
 **A schema session is not a runner's.** Teaching the event triggers which commands a runner may run would have duplicated enrolment. The session drops its runner mark once, before any user code, and is then treated as the role's own login.
+
+## Measurements
+
+All are from three cores of a machine at a load average of 70 to 90, with three nodes. Nothing has run at the reference load.
+
+- A new session's first `ALTER TABLE` compiles the event triggers inside the fence. A rolled-back `ALTER TABLE ... RESET`, which blocks no writer, now precedes it.
+  The fences of eight `ADD COLUMN` steps took 16.9 to 25.3 ms without that, and 2.5 to 4.2 ms with it.
+- Before that change, a file of ten parts on two tables of 200,000 rows landed in 5.4 s beside 500 transactions a second, with no customer error and a longest transaction of 41 ms.
+  A primary key on eight partitions needed seven attempts, because its last fence alters every partition.
+
+## `\gset`
+
+A variable's text is part of the next statement, so `:total / 2` is an integer division even if the column was `numeric`. A subquery on a temporary table would have changed that result.
+Such statements are dynamic SQL instead, with the text that psql would send. They lose the plans that need a known statement.
