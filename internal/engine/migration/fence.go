@@ -35,33 +35,12 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 	}
 	defer finish()
 	return fences.Run(ctx, fence.Transaction{Connection: connection, LockWait: maintenanceLockWait}, func(ctx context.Context, guard *fence.Guard) error {
-		// These locks block no reader or writer.
-		for _, table := range tables {
-			guard.SetActivity("waiting for a vacuum or a schema change of " + table)
-			err := w.session.execute(ctx, "LOCK TABLE "+table+" IN SHARE UPDATE EXCLUSIVE MODE")
-			if err != nil {
-				return err
-			}
-		}
-		guard.SetActivity("changing the schema")
-		if slices.Contains(tables, transaction.Table) {
-			err := w.session.warmUp(ctx, transaction.Table)
-			if err != nil {
-				return err
-			}
-		}
-		if !w.isCleanup {
-			preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
-			if isLast {
-				preparation = `SELECT pgland.prepare_schema_verdict($1, $2, $3)`
-			}
-			_, err := connection.Exec(ctx, preparation, w.session.secret, w.ProposalID, w.Token)
-			if err != nil {
-				return err
-			}
+		err := w.prepareFence(ctx, guard, transaction, tables, isLast)
+		if err != nil {
+			return err
 		}
 		batch := &pgx.Batch{}
-		err := guard.StartFence(ctx, batch, fence.Fence{IsExclusive: true, IsCharged: true, IsRelaxed: true})
+		err = guard.StartFence(ctx, batch, fence.Fence{IsExclusive: true, IsCharged: true, IsRelaxed: true})
 		if err != nil {
 			return err
 		}
@@ -84,4 +63,33 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 		guard.QueueCommit(batch)
 		return connection.SendBatch(ctx, batch).Close()
 	})
+}
+
+// prepareFence does the work that blocks no customer. tables has those that the role can lock.
+func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, transaction schemastep.Transaction, tables []string, isLast bool) error {
+	for _, table := range tables {
+		guard.SetActivity("waiting for a vacuum or a schema change of " + table)
+		err := w.session.execute(ctx, "LOCK TABLE "+table+" IN SHARE UPDATE EXCLUSIVE MODE")
+		if err != nil {
+			return err
+		}
+	}
+	guard.SetActivity("changing the schema")
+	if slices.Contains(tables, transaction.Table) {
+		err := w.session.warmUp(ctx, transaction.Table)
+		if err != nil {
+			return err
+		}
+	}
+	if !w.isCleanup {
+		preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
+		if isLast {
+			preparation = `SELECT pgland.prepare_schema_verdict($1, $2, $3)`
+		}
+		_, err := w.session.GetConnection().Exec(ctx, preparation, w.session.secret, w.ProposalID, w.Token)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
