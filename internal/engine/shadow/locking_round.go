@@ -26,7 +26,7 @@ const (
 	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
 	maxDrainWait = 9 * time.Millisecond
 	// A fence has a fair chance without a locking round if one session repairs the keys of a round in maxFencedRepair.
-	maxFencedRepair = 16 * time.Millisecond
+	maxFencedRepair = 12 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
 	maxPartDuration = 18 * time.Millisecond
 	// isDrainedSQL is true if the process $2 waits for a table, and no other writes one of the tables $1.
