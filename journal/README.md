@@ -70,6 +70,7 @@ Each file records one design decision: the problem, every option with its measur
 - [search](search.md): Searching a million proposals
 - [series](series.md): Series
 - [shadow-operators](shadow-operators.md): Staging on the operator tree
+- [shadow-last-fence](shadow-last-fence.md): Why a live credit did not land, and what the swap costs customers
 - [shadow-rounds](shadow-rounds.md): Repair rounds that converge under load
 - [shadow-soundness](shadow-soundness.md): Making staging equal plain SQL
 - [shadow-staging](shadow-staging.md): Staging and repair
