@@ -52,6 +52,10 @@ A throwaway test called `Prepare` on one node in `/dev/shm`, with four cores of 
 
 The last run shared its cores with tests. Its WAL includes the customers' own, and checkpoints came as often as every 5 s, so page images probably make up the difference.
 
+**A crash.** With 10 million rows, an `updated_at` trigger, 1 million changed rows and the same traffic, the node was killed at 24 s. The job continued at 39%, 3 s after the node was back. Staging the changed rows again took 20.6 s, or 21 µs a key. It was staged after 81 s, and landed. So a new time costs as much for one written row as copying seven, which is why it is limited to changes of a third of the rows. Near that limit it saves little or nothing.
+
+**Under load.** `pgland-bench large-change --rows 2000000 --rate 42000 --hot-row-rate 1600 --steps live --no-checker` ran once on 32 cores of a contended host, with the threshold at 0 and passes of 2 s. It landed at its first attempt after 49.7 s, which is 25 µs a row. Customers' p99.9 rose from 8 to 80 ms, and so **failed the limit of 50 ms**, as short copies do at that load. No short copy ran beside it. A table that small has most of its written keys in every round, so this gives no slope, but the projection below does not hold at that load until it is measured there.
+
 ## Projection for 3 billion rows
 
 These are computed from the two long runs without traffic. The table would have 443 GB.
