@@ -114,7 +114,11 @@ func generateMigration(random *rand.Rand, number int) string {
 		"ALTER TABLE " + table + " " + generateCommands(),
 		"CREATE " + choose("", "UNIQUE ") + "INDEX " + choose("", "@i ", "IF NOT EXISTS @i ") + "ON " + table + " (" + key + choose("", ", upper(@b)") + ")" + choose("", " WHERE @b <> 'z'"),
 	}
-	sql := fmt.Sprintf(choose("%s;", "BEGIN;\n%s;\nCOMMIT;"), strings.Join(statements, ";\n"))
+	sql := strings.Join(statements, ";\n") + ";"
+	// In one transaction, PostgreSQL rejects ALTER TABLE after an update that has queued a deferred check.
+	if random.IntN(2) == 1 && !strings.Contains(statements[0], "INITIALLY DEFERRED") {
+		sql = "BEGIN;\n" + sql + "\nCOMMIT;"
+	}
 	return strings.ReplaceAll(sql, "@", fmt.Sprintf("n%d_", number))
 }
 
