@@ -35,7 +35,7 @@ func TestLandingReexecutesOnCurrentRows(t *testing.T) {
 			result := landed.Verdict.Result
 			require.Len(t, result.Tables, 2)
 			assert.Equal(t, "105", *result.Tables[0].Samples[0].Before["balance"])
-			assert.Equal(t, model.TableResult{Table: "public.ledger", Inserted: 2, Columns: result.Tables[1].Columns, Samples: result.Tables[1].Samples}, result.Tables[1])
+			assert.Equal(t, model.TableResult{Table: "public.ledger", Inserted: 2, Columns: result.Tables[1].Columns, ColumnNumbers: []int{1, 2, 3, 4}, Samples: result.Tables[1].Samples}, result.Tables[1])
 			assert.EqualValues(t, 2, result.Effects[0].Count)
 			assert.Equal(t, f.queryText(`SELECT xmin FROM pgland.executions`), f.queryText(`SELECT transaction_id FROM pgland.verdicts`))
 		})
