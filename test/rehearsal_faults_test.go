@@ -107,3 +107,22 @@ func TestHostEndsTheRehearsalOfACancelledProposalWithoutItsServer(t *testing.T) 
 	require.NoError(t, err)
 	h.waitForSQL(`SELECT (status->>'branch_count')::int = 0 FROM pgland.branch_hosts`)
 }
+
+func TestRehearsalSurvivesAFailover(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.startLongRehearsal()
+	h.killPrimaryAndFailOver()
+	h.requireRehearsalOutcomes(id, "passed")
+}
+
+func TestRehearsalSurvivesAPartitionBetweenItsHostAndTheServers(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	// The rehearsal outlasts the time after which a server gives up its branch, and offers its rehearsals to the others.
+	submitted, err := h.api.Submit(h.ctx, client.Submission{Source: "DO 'BEGIN PERFORM pg_sleep_until(now() + interval ''25s''); END';\n" + creditSource})
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT rehearsal_host_seed IS NOT NULL FROM pgland.proposals`)
+	require.NoError(t, h.Partition([]string{h.Servers[0].Name, h.Servers[1].Name}, []string{h.BranchHosts[0].Name}))
+	h.requireRehearsalOutcomes(submitted.ID, "passed")
+}
