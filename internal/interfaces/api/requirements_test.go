@@ -61,6 +61,10 @@ func TestRequirementMatchesWhatTheLandingMayWrite(t *testing.T) {
 	f.Exec(t, `ALTER TABLE ledger RENAME TO entries`)
 	renamed := f.rehearse(t, client.Submission{Source: validSource}, model.Result{Tables: []model.TableResult{{Table: "public.entries", Deleted: 1}}})
 	assert.True(t, renamed.NeedsApproval())
+
+	f.Exec(t, `CREATE TABLE old_entries () INHERITS (entries); CREATE TABLE oldest_entries () INHERITS (old_entries)`)
+	inherited := f.rehearse(t, client.Submission{Source: validSource}, model.Result{Tables: []model.TableResult{{Table: "public.oldest_entries", Deleted: 1}}})
+	assert.True(t, inherited.NeedsApproval())
 }
 
 func TestRequirementCountsEachPersonOnceAndOverridesRules(t *testing.T) {

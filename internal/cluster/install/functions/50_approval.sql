@@ -76,13 +76,17 @@ BEGIN
       AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
 END $$;
 
--- Adds to a policy's table_names those under which writes to table_oids are now counted.
+-- Adds to a policy's table_names those under which writes to table_oids are now counted. A child in plain inheritance is counted under its own.
 CREATE OR REPLACE FUNCTION pgland.add_current_names(table_names text[], table_oids oid[]) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
   RETURN table_names || ARRAY(
+    WITH RECURSIVE covered (oid) AS (
+      SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid) FROM unnest(table_oids) table_oid
+      UNION
+      SELECT inhrelid FROM covered JOIN pg_class parent USING (oid) JOIN pg_inherits ON inhparent = parent.oid WHERE relkind = 'r')
     SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid = ANY (ARRAY(SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid) FROM unnest(table_oids) table_oid)));
+    WHERE c.oid = ANY (ARRAY(TABLE covered)));
 END $$;
 
 -- The requirements that match what the proposal's landing may write. With "drift max N", that is N rows per operation in any table.
