@@ -33,6 +33,7 @@ Each file records one design decision: the problem, every option with its measur
 - [kept-scans](kept-scans.md): Kept scans
 - [landing-engine](landing-engine.md): One landing engine
 - [landing-latency](landing-latency.md): From `land` to the verdict
+- [landing-round-trips](landing-round-trips.md): The round trips of a small landing
 - [landing-policy](landing-policy.md): Requirements, holds and notifications
 - [literature](literature.md): What the literature contributes
 - [local-clusters](local-clusters.md): Running clusters on one machine
