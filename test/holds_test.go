@@ -167,6 +167,25 @@ func TestShadowLandingCopiesDuringItsHoldAndUsesTheHoldsEnd(t *testing.T) {
 	t.Log("now() follows the requested time by", landed.Verdict.ExecutedAt.Sub(landed.LandingTimes.At), "and the commit by", landed.Verdict.DecidedAt.Sub(landed.LandingTimes.At))
 }
 
+func TestApprovalLapsesWhileAShadowLandingCopiesDuringItsHold(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, alwaysShadow)
+	h.execute(walletsSQL + "; UPDATE pgland.approval_policy SET is_required = true")
+	require.NoError(t, h.Install(h.ctx))
+	id := h.submitAs(h.GetToken(), client.Submission{Source: "UPDATE wallets SET points = points + 1"})
+	h.execute(`UPDATE pgland.rehearsals SET report = jsonb_set(report, '{plan, expected_ms}', '3600000');
+		INSERT INTO pgland.tokens (id, token_hash, principal, kind, role_name, scopes) VALUES ('grace', 'grace', 'grace', 'person', 'app', '{approve}');
+		INSERT INTO pgland.approvals (proposal_id, review_hash, approver) SELECT id, pgland.get_review_hash(id), 'grace' FROM pgland.proposals`)
+	_, err := h.api.RequestLandingAt(h.ctx, id, model.LandingTimes{At: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	h.waitForProgress(id, "; staged; keeping the copy current")
+	// The requested time arrives in the transaction that revokes the token.
+	h.execute(`UPDATE pgland.tokens SET revoked_at = now() WHERE principal = 'grace'; UPDATE pgland.proposals SET land_at = now(), staged_for = now(), recheck_at = now()`)
+	h.waitForSQL(`SELECT state NOT IN ('sealing', 'landing') FROM pgland.proposals`)
+	require.Contains(t, h.getProgress(id), "waiting for approval")
+	require.Zero(t, h.queryInteger("SELECT sum(points) FROM wallets"))
+}
+
 func TestSchemaStepCommitsNothingAfterAFreeze(t *testing.T) {
 	t.Parallel()
 	const (

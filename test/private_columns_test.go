@@ -107,6 +107,8 @@ func TestNoRefusalShowsADeniedValue(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	agent := h.newAgentClient()
+	_, err := agent.Run(h.ctx, client.Submission{Source: "-- pgland:erasure\nDELETE FROM users"}, nil)
+	require.ErrorContains(t, err, `needs the scope "forget"`)
 	for source, expectedReason := range map[string]model.Reason{
 		"UPDATE users SET plan = 'invalid' WHERE id = 1":                                                         model.ReasonSQLError,
 		"UPDATE users SET plan = 'pro' WHERE id = 1;\n-- pgland:check c\nSELECT email FROM pgland_new.users":     model.ReasonSQLError,

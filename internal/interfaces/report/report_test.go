@@ -116,6 +116,6 @@ func TestEveryUpdatedValueIsMarked(t *testing.T) {
 		change := model.RowChange{Before: model.Row{"note": before}, After: model.Row{"note": after}}
 		table := model.TableResult{Table: "notes", Updated: 1, Columns: []string{"note"}, Samples: []model.RowChange{change}}
 		text := renderProposal(&model.Proposal{Rehearsal: &model.Rehearsal{Result: model.Result{Tables: []model.TableResult{table}}}})
-		assert.Equal(t, assert.ObjectsAreEqual(before, after), strings.Contains(text, "update (same values)"))
+		assert.Equal(t, assert.ObjectsAreEqual(before, after), strings.Contains(text, "update (shown values unchanged)"))
 	})
 }

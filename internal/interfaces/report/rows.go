@@ -141,7 +141,7 @@ func formatUpdate(columns []string, change model.RowChange) displayRow {
 		}
 	}
 	if !slices.Contains(formatted.isUnchanged, false) {
-		formatted.label = "update (same values)"
+		formatted.label = "update (shown values unchanged)"
 	}
 	return formatted
 }

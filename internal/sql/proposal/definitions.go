@@ -180,7 +180,8 @@ func (v *validator) validateFunction(statement *pg.Node, context validationConte
 	function := statement.GetCreateFunctionStmt()
 	schema, name := syntax.SplitName(function.Funcname)
 	if schema != temporarySchema {
-		return newError(line, "schema changes are not allowed; name the function pg_temp.%.63s, here and in each call, to make it temporary", name)
+		return newError(line, "schema changes are not allowed; if only this file uses the function, name it pg_temp.%.63s, here and in each call; "+
+			"if the application does, create it with your migration tool", name)
 	}
 	for _, option := range function.Options {
 		element := option.GetDefElem()

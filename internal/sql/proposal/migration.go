@@ -89,6 +89,7 @@ func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted boo
 }
 
 // isSchemaStep is false for a statement on a temporary table or a backup table, which is part of the data change.
+// It is also false for DISABLE TRIGGER, which has its own error.
 func (p *fileParser) isSchemaStep(statement *pg.Node) bool {
 	relation := schemastep.GetRelation(statement)
 	if comment := statement.GetCommentStmt(); comment != nil {
@@ -97,6 +98,9 @@ func (p *fileParser) isSchemaStep(statement *pg.Node) bool {
 			names = names[:len(names)-1]
 		}
 		relation = convertToRelation(names)
+	}
+	if alteration := statement.GetAlterTableStmt(); alteration != nil && describeTriggerSwitch(alteration) != "" {
+		return false
 	}
 	return schemastep.IsSchemaStatement(statement) && (relation == nil || !hasTemporaryName(relation) && !p.validator.isCreatedRelation(relation))
 }

@@ -52,7 +52,7 @@ func TestMigrationRejectsAStatementWithItsLine(t *testing.T) {
 		first + "ALTER TABLE t ADD b int GENERATED ALWAYS AS IDENTITY":                         "would rewrite the table",
 		first + "ALTER TABLE t ADD EXCLUDE (a WITH =)":                                         "exclusion constraint",
 		first + "ALTER TABLE t RENAME a TO b":                                                  "a migration can add",
-		first + "ALTER TABLE t DISABLE TRIGGER ALL":                                            "a migration can add",
+		first + "ALTER TABLE t DISABLE TRIGGER ALL":                                            "pgland:skip-trigger",
 		first + "ALTER TYPE e RENAME VALUE 'a' TO 'b'":                                         "a migration can add",
 		first + "CREATE VIEW v AS SELECT":                                                      "a migration can add",
 		first + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader":                        "a migration can add",

@@ -102,6 +102,7 @@ BEGIN
 END $$;
 
 -- Returns the stored approvals that count. A token that was created after an approval does not revive it.
+-- They stop lapsing when the landing starts, unless it starts during its hold.
 CREATE OR REPLACE FUNCTION pgland.list_valid_approvals(proposal text) RETURNS SETOF pgland.approvals
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -109,7 +110,7 @@ BEGIN
   WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
     AND NOT EXISTS (SELECT FROM pgland.proposals WHERE id = proposal
                       AND pgland.fold_name(approver) IN (pgland.fold_name(submitter), pgland.fold_name(acts_for)))
-    AND (approver IS NULL OR (SELECT state <> 'rehearsed' FROM pgland.proposals WHERE id = proposal) OR EXISTS (
+    AND (approver IS NULL OR (SELECT state IN ('landed', 'refused') OR state <> 'rehearsed' AND staged_for IS NULL FROM pgland.proposals WHERE id = proposal) OR EXISTS (
       SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
         AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
         AND pg_has_role(to_regrole(quote_ident(tokens.role_name)),

@@ -113,6 +113,10 @@ BEGIN
   END IF;
 END $$;
 
+-- staged_for is that of the proposal. The planner inlines this function, so it costs other landings nothing.
+CREATE OR REPLACE FUNCTION pgland.has_lapsed_while_staged(proposal text, staged_for timestamptz) RETURNS boolean LANGUAGE sql STABLE
+RETURN staged_for IS NOT NULL AND pgland.get_approval(proposal) ->> 'state' = 'pending';
+
 -- Starts a requested landing whose hold has ended, and suspends a started one that may no longer commit. The caller has locked its row.
 CREATE OR REPLACE FUNCTION pgland.recheck_landing(proposal text, landing_timeout interval, rehearsed_timeout interval) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -128,7 +132,7 @@ BEGIN
     RETURNING state <> 'rehearsed', strategy = 'series', staged_for INTO is_started, is_series, staged_until;
   IF is_started THEN
     timing := pgland.apply_hold(proposal, true, landing_timeout);
-    IF is_series OR pgland.list_unmet_requirements(proposal) IS NULL AND (
+    IF is_series OR pgland.list_unmet_requirements(proposal) IS NULL AND NOT pgland.has_lapsed_while_staged(proposal, staged_until) AND (
       timing.may_stage AND timing.changes_at = staged_until OR NOT timing.is_held AND (staged_until > clock_timestamp()) IS NOT TRUE) THEN
       RETURN;
     END IF;
@@ -173,7 +177,7 @@ DECLARE
 BEGIN
   SELECT hold IS NOT NULL OR EXISTS (SELECT FROM pgland.approval_requirements) AND pgland.list_unmet_requirements(NEW.id) IS NOT NULL, changes_at
     INTO is_held, NEW.recheck_at FROM pgland.find_hold(NEW.id, clock_timestamp());
-  IF is_held OR NEW.staged_for > clock_timestamp() THEN
+  IF is_held OR NEW.staged_for > clock_timestamp() OR pgland.has_lapsed_while_staged(NEW.id, NEW.staged_for) THEN
     RAISE 'the policy does not allow proposal % to land now', NEW.id USING ERRCODE = 'PL006';
   END IF;
   RETURN NEW;
