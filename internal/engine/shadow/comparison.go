@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -132,22 +133,6 @@ func gatherDerivedRows(ctx context.Context, u *unit, workers []*execution.Sessio
 	return nil
 }
 
-// shareDerivedRows copies those of the first worker to the others.
-func shareDerivedRows(ctx context.Context, u *unit, workers []*execution.Session) error {
-	for _, worker := range workers[1:] {
-		err := copyDerivedRows(ctx, u, workers[0], worker)
-		for _, derived := range u.listDerivedTables() {
-			if err == nil {
-				_, err = worker.GetConnection().Exec(ctx, `ANALYZE `+derived.getReadName(workspace{schema: temporarySchema}))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func copyDerivedRows(ctx context.Context, u *unit, source, destination *execution.Session) error {
 	for _, derived := range u.listDerivedTables() {
 		name := derived.getReadName(workspace{schema: temporarySchema})
@@ -157,6 +142,33 @@ func copyDerivedRows(ctx context.Context, u *unit, source, destination *executio
 			_, err = destination.GetConnection().PgConn().CopyFrom(ctx, &rows, `COPY `+name+` FROM STDIN`)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// distributeDerivedRows gives every worker of a comparison the first one's derived tables of u, if a unit with key ranges reads them.
+func (j *job) distributeDerivedRows(ctx context.Context, u *unit) error {
+	if !slices.ContainsFunc(j.scripts, func(reader *script) bool { return reader.table != nil && reader.unit != u && reader.dependsOn(u) }) {
+		return nil
+	}
+	for _, derived := range u.listDerivedTables() {
+		name := derived.getReadName(workspace{schema: temporarySchema})
+		var rows bytes.Buffer
+		_, err := j.workers[0].GetConnection().PgConn().CopyTo(ctx, &rows, `COPY `+name+` TO STDOUT`)
+		if err != nil {
+			return err
+		}
+		failures := make([]error, len(j.workers))
+		var copying panics.WaitGroup
+		for index, worker := range j.workers[1:] {
+			copying.Go(func() {
+				_, failures[index] = worker.GetConnection().PgConn().CopyFrom(ctx, bytes.NewReader(rows.Bytes()), fmt.Sprintf(`DELETE FROM %s; COPY %[1]s FROM STDIN; ANALYZE %[1]s`, name))
+			})
+		}
+		copying.Wait()
+		if err := errors.Join(failures...); err != nil {
 			return err
 		}
 	}

@@ -99,16 +99,12 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 			continue
 		}
 		workers := j.workers
-		// In a comparison, only the first worker has the derived tables' rows, except for constant ones.
-		if s.table == nil || (j.findings != nil && slices.ContainsFunc(s.inputs, func(input *unit) bool { return !input.isConstant })) {
+		if s.table == nil {
 			workers = workers[:1]
 		}
 		err := j.stageUnit(ctx, s, workers, limiter)
 		if err == nil && j.findings != nil {
 			err = gatherDerivedRows(ctx, s.unit, workers)
-		}
-		if err == nil && j.findings != nil && s.isConstant {
-			err = shareDerivedRows(ctx, s.unit, j.workers)
 		}
 		if err != nil {
 			return err
@@ -118,6 +114,9 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 		batch.queueAll(s.completions)
 		batch.queueProgress(progressUnit, s.number)
 		err = batch.commit(ctx, workers[0])
+		if err == nil && j.findings != nil {
+			err = j.distributeDerivedRows(ctx, s.unit)
+		}
 		if err != nil {
 			return err
 		}
