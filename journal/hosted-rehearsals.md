@@ -28,3 +28,18 @@ compares 80 rehearsals in reused sessions with those in new ones. It fails if th
 
 A cold first execution of four rows could exceed the fence's timeout, which caused a plan for `shadow`: 550 ms, during which the rehearsal kept its server. For up to 100 writes
 that decision now follows the second timing.
+
+## Results
+
+| On 32 cores at 40,000 writes/s, one pair | Before | After |
+| --- | --- | --- |
+| Rehearsals of a burst of 50, with the wait for a branch: p50 and slowest, ms | 1,451 and 1,890 | 964 and 1,432 |
+| The whole burst, s | 4.4 | 4.3. The landings' queue took up the gain. |
+| Customers' p99.9 in the burst, ms | 25 | 127. In a second pair, with CPU steal, 2,120 against 37. |
+| A single rehearsal, p50, ms | 369 | 353. It always gets a new server, and so a new session. |
+
+The three changes were measured together: the shared session, the deferred plan, and six instead of four requests for each server. Afterwards, requests beyond a principal's limit of 32
+began to wait in the host instead of retrying with a backoff of up to 500 ms. That gain was not measured.
+
+Behind 900 proposals on four saturated cores, a person's took 0.7 to 1.8 s against 0.25 to 0.4, and once 3.1 s. **The target of twice the usual time is missed there.** The host's log shows no wait in its queue.
+The snapshot, the postmaster's start and the new session each took two to three times as long, because one machine ran everything.

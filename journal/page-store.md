@@ -127,6 +127,47 @@ What remains of a request is 40 ms of promotion, 35 of stop, 70 for the new post
 With the rarer snapshots, a restarted host at first waited for `snapshot_interval` before its last one. I took that for slow replay,
 and tried larger buffers in vain.
 
+## Paced writeback
+
+On 32 cores at 56,600 writes/s, the store used 1.9 to 2.3 cores for 15 MB/s of WAL, with no request. The writeback every 20 ms stored the same few thousand
+pages again and again. These are single runs on four busy cores, at 45,000 writes/s on 200,000 accounts.
+
+| Writeback | Store, cores | Pages a second | Promotion, ms |
+| --- | --- | --- | --- |
+| Every 20 ms | 0.52 | 25,900 | 57 |
+| The same, with two FUSE threads | 0.51 | 25,300 | 66 |
+| Every 200 ms | 0.36 | 21,500 | 103 |
+| Every second, with two threads | 0.14 | 10,600 | 137 |
+| Only at the stop | 0.03 | 1,400 | 117 |
+| **Paced, and at each snapshot's start** | 0.09, 0.14 | 5,100, 8,700 | 115, 108 |
+
+A write is waste if it replaces a page that no clone has, which the reference count shows. The pause allows one such write for each other one, plus 4,000 a second. A fixed long
+interval would suit a small database, but on a large one most writes are needed, and a request would wait for them all. With 2.2 GB and 70 to 85 MB/s of WAL, the store fell only from 0.9 to
+between 0.6 and 0.8 cores, and the promotion rose from 62 to 82 ms to between 83 and 181, while the machine's load varied.
+
+On the 32 cores, the store fell to 0.3 cores without requests, and 0.9 with one after another. A branch took 331 and 363 ms at p50, against 343 before.
+
+**Wrong guess.** I expected the threads' wake-ups to be the cost. Limiting the threads gained nothing.
+
+## Replay of a backlog
+
+The backlog was 1.5 GB with full-page images, for a 2.2 GB database, on four busy cores. A plain standby with 2 GB of buffers reached 407, 448 and 459 MB/s. **The host reaches half of that.**
+Its redo process is the limit: with small buffers, it writes and reads a page for most records.
+
+| Option | MB/s |
+| --- | --- |
+| 16 MB of buffers | 183 to 218 in nine runs. It was 208, 197 and 203 when alternated with the next row. |
+| **64 MB while the backlog exceeds 64 MB** | 213, 218, 207 |
+| 256 MB | 160, 163. Each stop takes 190 to 500 ms. |
+| 64 MB, and steps of half the backlog instead of 256 MB | 217, 242, 214. The rate within a step was the same, so it was removed. |
+| `bgwriter_lru_multiplier = 10` | 186 and 178 with 16 MB, 213 and 199 with 64 |
+| 64 MB without `recovery_prefetch` | 226, 233. It stays on, because these files were in memory. |
+
+The earlier 146 MB/s was for other WAL on a differently loaded machine, so the difference is no gain.
+
+Not built: hard links instead of the working copy's duplicate of the WAL. The sender would announce only positions, and the log would move its last segment to a new file at each stop. That
+saves time in the sender and the WAL receiver, which are not the limit, and the whole host process used 0.1 to 0.3 cores.
+
 ## Mistakes
 
 - go-fuse ignores the status of a read that also returns a result, so a page with a wrong checksum was

@@ -71,8 +71,19 @@ row was sent. A recursive query over tuple ID ranges sends chunks while the serv
 ## Staging beside the file
 
 The plan for `shadow` takes counts and times from the rehearsal. The early plan assumes that all are large, and its digests count only if the final plan
-has the same SQL. It starts once the file has run for `min_duration` and still writes WAL. It is not used if the plan calls `nextval`, because a check
-for consecutive identifiers would see the gaps. A credit therefore still compares afterwards: 11 s after 33 s.
+has the same SQL. It starts once the file has run for `min_duration` and still writes WAL.
+
+A check for consecutive identifiers would see the gaps that staging leaves in a sequence. If `EXPLAIN` expects 20,000 writes, the file therefore draws from a private copy of
+its sequences, as a landing's range does. Without that estimate, a plan that calls `nextval` compares afterwards.
+
+| Change | Proposal | Phase | Before, s | After, s |
+| --- | --- | --- | --- | --- |
+| Private sequences | Credit, 400,000 | Comparison after the file's end | 2.8 | 0.75. The statement rose from 7.0 to 9.6, because staging shared its four cores. |
+| No indexed image tables for subqueries that cannot join | The same | Check and total | 1.7 | 0.6 |
+| Every worker gets the derived tables | Cascade from 500,000 orders | Comparison | 5.1, 5.1 | 2.6, 3.3 |
+
+The cascade's rehearsal still takes five times its statement: 7.1 and 10.1 s against 1.4 and 2.1. That statement ends before `min_duration`, so nothing overlaps with it, and the footprint's probes,
+the printed rows and their ages take up to a second each.
 
 ## The choice of `shadow`
 
