@@ -16,7 +16,7 @@ Figures come from a pgx tracer in the server, and from `pgland-bench large-chang
 | The fence ran every unit's steps, also without keys. | 14 ms for a credit with four sums | It first reads the logs, and omits those units. It omits hot rows that a locking round has repaired. | 1.8 ms after a locking round |
 | Each commit of a worker truncated its workspace. | 2.3 to 5 ms. PostgreSQL also rebuilds the indexes then, so each plan that read an indexed workspace was made again in every round. | The last rounds delete their rows instead. | 0.6 ms |
 | The rehearsal compared a million rows for a change of 25,000, and executed the file again to time no statement. | 7 s and 1.5 to 2.4 s | The comparison runs beside the staging, and the repetition is omitted. | Those times |
-| An interrupt between the claim of a sequence's range and the commit left a job that could not swap. | Up to seven more fences | Each try first tests the range. | |
+| An interrupt between the claim of a sequence's range and the commit left a job that could not swap. | Two further fences failed on it. | Each try first tests the range. | |
 
 Together, the scorecard's credit at 5,000 writes/s took 11.7 s instead of 24.5 s locally, and customers' p99.9 was 28 ms instead of 89 ms.
 
@@ -45,10 +45,23 @@ A session's first `UPDATE` after the swap took 5.9 ms of CPU time, against 1.0 m
 | The log's trigger warms the guard in one transaction of 100. | 2.6 ms |
 | `ANALYZE`, and the workers' exit with its invalidations, wait until customers' queue has drained. | Not measured alone |
 
+## Results on dedicated cores
+
+| Change | CPU time that the host withheld | Result |
+| --- | --- | --- |
+| Update of 1 million rows | 82 s | Landed at its first fence, a locking round, in 12.7 s. p99.9 was 44 ms in the second after the verdict. Over the whole landing it was 85 ms, against 34 ms before. |
+| Credit of 100,000 of 1 million rows, with four sums | 3 s | No verdict in 40 s. The rehearsal took 8.9 s. Five fences had their locks after 5 to 8 ms, but 400 to 550 keys to repair. One locking round passed its timeout. |
+| Credit of 10,000 of those | 29 s | No verdict in 25 s, after 11 fences. Most were locking rounds whose writers drained in 7 to 10 ms. |
+| The scorecard's credit | 42 s | No verdict in 25 s, after four fences. One stayed in its lock phase for 90 ms, and I do not know whether a deadlock check or the host caused that. |
+
+A credit's locking round needs 6 ms to drain two tables, 3 ms to list the keys, 15 ms for a part of 58 keys and about 6 ms for the swap. The limit is 30 ms in all. Four sums take 5.4 ms of that part. Shorter parts would also leave fewer keys, so the next steps are one statement for all sums, parts that list their own keys, and more parts. Each try also repeats the inserts into the ledger, so 100,000 rows get one fence every 3.5 s.
+
+The locking round remains, because a single session cannot repair that many keys. It is chosen if one session, timed before the fence, takes more than 12 ms. With it forced, five of eight fences of the update reached their commit on a contended host. No run compared it with the plain fence on the same code.
+
 ## Wrong guesses, and what was not built
 
 - I suspected that the swap waited for readers of the ledger. The benchmark's reports read another table. The lock on the ledger remains, because no other way was found to keep a consumer that polls by time from missing rows if the clock session ends just before the commit. A landing whose own transaction begins at the staged time would need one idle session for each try.
-- One state row for all sums of a key was not built. A credit's key costs 165 µs, of which four sums take 68. With eight parts it would save about 2 ms of a locking round (computed), and errors could no longer name their query.
-- Keys outside the change already pass the steps as a set, at about 35 µs each.
+- One state row for all sums of a key was not built. A credit's key costs 165 µs, of which four sums take 68. I expected a gain of 2 ms in a locking round, and a fence that fits without it. The last runs above show that it does not fit.
+- Keys outside the change pass the steps as a set, and did not get a path of their own.
 - A marker that `COPY FREEZE` writes would be visible to every snapshot, and save the wait for reports, which was 2 to 4 s of a medium change. The guard would then have to handle snapshots that are older than the job. It was not built.
 - With 100 partitions, the exchange of 600 rows of `pg_class` took 20 ms locally and the commit 11 ms. That was not changed.
