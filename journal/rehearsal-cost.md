@@ -82,6 +82,8 @@ its sequences, as a landing's range does. Without that estimate, a plan that cal
 | No indexed image tables for subqueries that cannot join | The same | Check and total | 1.7 | 0.6 |
 | Every worker gets the derived tables | Cascade from 500,000 orders | Comparison | 5.1, 5.1 | 2.6, 3.3 |
 
+A credit of 1 million then rehearsed in 32.4 s against 23.1 s on the primary, or 1.4 times that. It is one run at a load average of 90, and the earlier version took 37 s right afterwards.
+
 The cascade's rehearsal still takes five times its statement: 7.1 and 10.1 s against 1.4 and 2.1. That statement ends before `min_duration`, so nothing overlaps with it, and the footprint's probes,
 the printed rows and their ages take up to a second each.
 
