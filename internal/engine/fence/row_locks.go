@@ -63,6 +63,8 @@ type Locks struct {
 	ClosesGate bool
 	// UsesBarrier makes ClosesGate close the barrier instead. The caller must then validate the commits in progress.
 	UsesBarrier bool
+	// SkipsHolderWait omits the wait of [WaitsForHolders], which needs an armed gate.
+	SkipsHolderWait bool
 	// WorkDuration is the expected time of the work that follows the locks.
 	WorkDuration time.Duration
 	// IsRelaxed is as in [Fence].
@@ -215,7 +217,7 @@ func (g *Guard) QueueEarlyLocks(batch *pgx.Batch, secret string, rows []RowLock)
 func (g *Guard) insertHolderWait(batch *pgx.Batch, locks Locks) {
 	index := slices.Index(batch.QueuedQueries, g.firstLocking)
 	busyRows := slices.DeleteFunc(slices.Clone(locks.Rows), RowLock.isQuiet)
-	if index < 0 || len(busyRows) < 2 {
+	if index < 0 || locks.SkipsHolderWait || !WaitsForHolders(busyRows) {
 		return
 	}
 	slices.SortFunc(busyRows, func(a, b RowLock) int { return cmp.Compare(b.WriteRate, a.WriteRate) })

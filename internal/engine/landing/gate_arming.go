@@ -174,13 +174,13 @@ func (l *Landing) armGate(ctx context.Context) (release func(), err error) {
 }
 
 // findGateUse reports whether the next fence closes the gate or the barrier, and whether it waits until
-// the holders of several busy rows have passed the gate.
+// the holders of several busy rows have passed the gate. That wait only avoids deadlocks, so a first attempt does not arm the gate for it.
 func (l *Landing) findGateUse() (closesGate, waitsForHolders bool) {
 	if l.request.Staged != nil {
 		return l.request.VerifyInFence != nil || l.request.Staged.NeedsGate(), false
 	}
 	locks, closesGate := l.planLocks(l.rowLocks, l.getStrategy() != model.StrategyDirect)
-	return closesGate, fence.WaitsForHolders(locks)
+	return closesGate, l.hasContention && fence.WaitsForHolders(locks)
 }
 
 // findUnarmedWriter returns [ErrUnarmedWriter] unless the barrier can be expected to pass all open unarmed writers.

@@ -47,6 +47,29 @@ func TestKeyedLandingLeavesTheGateDisarmed(t *testing.T) {
 	assert.False(t, pgtest.QueryValue[bool](t, f.administrator, `SELECT pgland.is_gate_armed()`))
 }
 
+func TestBusyRowsArmTheGateOnlyAfterAFailedAttempt(t *testing.T) {
+	f := newDisarmedFixture(t)
+	current := f.lander.NewLanding(f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2, 3)`))
+	tableOID := pgtest.QueryValue[uint32](t, f.administrator, `SELECT 'accounts'::regclass::oid`)
+	makeRowsBusy := func() {
+		for f.lander.Index.GetKeyWriteRate(tableOID, []string{"id"}, []string{"2"}) < 10 {
+			f.write(`UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2)`)
+		}
+	}
+	holder := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, holder, `BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE`)
+	makeRowsBusy()
+	_, err := current.Attempt(t.Context())
+	require.ErrorAs(t, err, new(*landing.ContentionError))
+	assert.False(t, pgtest.QueryValue[bool](t, f.administrator, `SELECT pgland.is_gate_armed()`))
+
+	pgtest.Execute(t, holder, `COMMIT`)
+	makeRowsBusy()
+	_, err = current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.True(t, pgtest.QueryValue[bool](t, f.administrator, `SELECT pgland.is_gate_armed()`))
+}
+
 func TestLandingWaitsForARelatedUnarmedWriter(t *testing.T) {
 	for name, test := range map[string]struct{ customerSQL, expectedBalance string }{
 		"partition":     {insertLedgerEntrySQL, "35"},

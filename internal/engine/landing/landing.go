@@ -96,6 +96,8 @@ type Landing struct {
 	wasTimed        bool
 	needsTrace      bool
 	needsDryRun     bool
+	// hasContention is true once other sessions have ended an attempt.
+	hasContention bool
 	// hasLoginWrite is true after errLoginWrite. All scans then run on the primary.
 	hasLoginWrite bool
 	// earlyLockDuration is the time from the first row lock to the fence, in the last try that reached it.
@@ -316,6 +318,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if isContention {
 		outcome.Blocker = l.lander.findBlocker(ctx, current.blockerPID)
 		contention.addBlocker(outcome.Blocker)
+		l.hasContention = true
 		l.barrierPolicy.recordFailure(current.barrier != nil)
 	}
 	// A long transaction in the way says nothing about the plan.
