@@ -65,6 +65,35 @@ A profile of the backend is flat: its largest entries, the catalog cache and the
 time, also one that reads no table. I attribute that to cold CPU caches in a backend that runs for a few milliseconds at a time, but did not count cache misses.
 **So no single step is left to remove.** The proposals' own statements take about 3.5 ms under these conditions, which is already more than the fence's target.
 
+## The fences' share
+
+32 cores, 40,000 writes/s, with all changes above except the last. The host withheld CPU time from some runs ("steal").
+
+| `fence_share` | Steal, s | Hot row: p50 and p99, ms | Customers' p99.9 then | Burst, s | Customers' p99.9 then |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | 16 | 36, 163 | **216** | 3.6 | 19 |
+| 0.1 | 1.5 | | | 3.8 | 20 |
+| 0.25 | 3 | 35, 106 | 12 | 2.8 | 29 |
+| 0.25 | 16 | 36, 123 | 16 | 2.8 | **70** |
+
+I had hoped that the wait for customers' queue could replace the fixed share. A larger share saves a second, still misses 2 s, and broke P5 in one
+run of two, so the default stays. Fifty landings a second need a shorter fence.
+
+## A burst at 56,600 writes/s
+
+Landings now wait, before they arm the gate, while customers have had a long queue for 0.3 s. **That did not prevent a collapse.** In five runs that followed other parts, a burst
+landed at most 7 of 44 proposals in 8 s, and in four of them customers stayed at 30,000 to 35,000 writes/s. Plain PostgreSQL recovers from a table lock of 300 ms within a second.
+
+A burst's fences lock several busy rows, for which each armed the gate and polled the lock table ([busy-rows.md](busy-rows.md)). Two runs of the burst alone for each variant:
+
+| Variant | Landed in 8 s | Customers' rate | Their p99.9, ms |
+| --- | --- | --- | --- |
+| No arming, and no wait for holders | 44, 18 | Kept | **65, 246** |
+| Only the rehearsals, on the same machine | 0 | Kept | **126, 157** |
+
+The five runs are no exact control, because they had an older load and other parts before them. Still, a first attempt no longer arms the gate for that wait. A later one does, and that
+variant was not measured at this load. The rehearsals alone break P5 when they share the primary's machine, and no pace of fences can prevent that.
+
 ## Not built
 
 - **Preparing the next landing during the current one.** In the burst, an attempt waited for a mean of 79 ms and worked for 27. Overlapping the 4.6 ms of preparation would
