@@ -51,6 +51,9 @@ func (c *Client) Land(ctx context.Context, id string, onProgress ProgressFunc) (
 func (c *Client) LandAt(ctx context.Context, id string, times model.LandingTimes, onProgress ProgressFunc) (*model.Proposal, error) {
 	query := addLandingTimes(url.Values{"wait_ms": {strconv.FormatInt(landWaitDuration.Milliseconds(), 10)}}, times)
 	proposal, err := c.callProposal(ctx, id, request{method: http.MethodPost, path: "/land", query: query, pollDuration: landWaitDuration})
+	if GetErrorCode(err) == model.ErrorInvalidRequest { // A server that is not yet upgraded rejects wait_ms.
+		proposal, err = c.RequestLandingAt(ctx, id, times)
+	}
 	if err != nil {
 		return nil, err
 	}
