@@ -26,3 +26,9 @@ The analysis and staging omit the trigger too, so a backfill that skips an audit
 
 A transactional message is discarded with its transaction or savepoint, like a notification. The rule tests two literal arguments of one call. In a proposal with dynamic SQL
 the function is disabled by name, and its stand-in would need a privileged way to call the original. That was not built.
+
+## A skipped trigger that stayed disabled
+
+The first version assumed that every execution ends with a verdict or a rollback. The transaction that starts the mirror of a large change commits without one, and so committed
+the disabled trigger: an independent test found 1,012 rows whose customer's update had not fired it, and after a cancellation it stayed disabled. That transaction now skips nothing.
+Each skipped trigger also has a holdable cursor that fails any commit before its restoration, as disabled functions do. That guard had been considered and left out.

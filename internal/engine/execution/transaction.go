@@ -22,6 +22,8 @@ import (
 type Options struct {
 	// IsRehearsal means that the transaction runs on a branch, and that the caller calls QueuePermissions.
 	IsRehearsal bool
+	// CommitsWithoutVerdict means that the transaction runs none of the file's steps, and commits although it writes no verdict.
+	CommitsWithoutVerdict bool
 	// MinTypedRowCount, unless it is 0, is the number of writes from which a statement as
 	// written keeps its rows in temporary tables. It must be 0 on a primary.
 	MinTypedRowCount int
@@ -143,7 +145,7 @@ func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, t.Secret, t.options.WatchKey).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &t.StartedAt) })
 	t.queueDeferredTriggerSetup(batch)
-	if !t.options.IsRehearsal {
+	if !t.options.IsRehearsal && !t.options.CommitsWithoutVerdict {
 		t.QueuePermissions(batch, t.program.isOpaque())
 	}
 	t.queueDependencyCheck(batch)

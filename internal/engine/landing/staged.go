@@ -99,7 +99,7 @@ func (a *attempt) runStaged(ctx context.Context) error {
 }
 
 func (a *attempt) runEarlyFence(ctx context.Context, early EarlyFence) error {
-	return a.runGuarded(ctx, execution.Options{}, func(ctx context.Context) error {
+	return a.runGuarded(ctx, execution.Options{CommitsWithoutVerdict: true}, func(ctx context.Context) error {
 		if err := early.Prepare(ctx); err != nil {
 			return err
 		}

@@ -26,6 +26,8 @@ BEGIN
     WITH RECURSIVE copies (oid) AS (SELECT root_trigger_oid UNION ALL SELECT t.oid FROM copies JOIN pg_trigger t ON tgparentid = copies.oid)
     SELECT t.* FROM copies JOIN pg_trigger t USING (oid) WHERE tgenabled <> 'D' ORDER BY oid
   LOOP
+    -- A holdable cursor runs at commit, so a commit without restore_trigger fails.
+    EXECUTE format($sql$DECLARE pgland_skipped_%s CURSOR WITH HOLD FOR SELECT ('must roll back: ' || pg_current_xact_id())::integer$sql$, skipped.oid);
     UPDATE pg_trigger SET tgenabled = 'D' WHERE oid = skipped.oid;
     INSERT INTO pgland.pending_objects VALUES ('skipped_trigger', skipped.oid, ascii(skipped.tgenabled::text));
     PERFORM pgland.invalidate_table(skipped.tgrelid, -100);
@@ -39,4 +41,8 @@ DECLARE
 BEGIN
   UPDATE pg_trigger SET tgenabled = state_code::"char" WHERE oid = target RETURNING tgrelid INTO STRICT table_oid;
   PERFORM pgland.invalidate_table(table_oid, -100);
+  -- enable_functions closes all cursors.
+  IF EXISTS (SELECT FROM pg_cursors WHERE name = 'pgland_skipped_' || target) THEN
+    EXECUTE 'CLOSE pgland_skipped_' || target;
+  END IF;
 END $$;
