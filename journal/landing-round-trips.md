@@ -118,4 +118,4 @@ One run each, on the four cores, from the submission to the verdict.
 ## A test that failed on a busy machine
 
 `TestInterruptedTryKeepsThePreparation` failed once, and its output was lost. It passed 54 times beside 20 busy loops on its core. Stopping the landing's backend for 250 ms at its interrupt
-fails it, and 100 ms does not: the watchdog terminates a backend that has not rolled back within a sixth of the fence's timeout, which was 167 ms. The test now allows 500 ms.
+fails it, and 100 ms does not: the watchdog terminates a backend that has not rolled back within a sixth of the fence's timeout, which was 167 ms. Raising that to 500 ms, with a `deadlock_timeout` of an hour, was reverted, because it changed a limit on the evidence of one lost failure.

@@ -18,10 +18,6 @@ import (
 func TestInterruptedTryKeepsThePreparation(t *testing.T) {
 	f := newFixture(t, pauseSQL+`CREATE SEQUENCE preparations;`)
 	f.lander.SetRetryPeriod(time.Minute)
-	// The watchdog terminates a backend that has not rolled back a sixth of FenceTimeout after
-	// its interrupt, or 8 ms after one before a deadlock check. A busy machine needs longer.
-	f.lander.Fences.Limits.FenceTimeout = 3 * generousLimits.FenceTimeout
-	f.Exec(t, `ALTER DATABASE `+f.Name+` SET deadlock_timeout = '1h'`)
 	request := f.prepare(`INSERT INTO notes VALUES (nextval('preparations'), 'prepared');
 		UPDATE accounts SET balance = balance + 10 WHERE id < 50; SELECT pause()`, 0, 1, 2)
 	f.write(`SELECT setval('preparations', 1, false)`)
