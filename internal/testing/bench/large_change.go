@@ -321,8 +321,7 @@ func (r *largeRunner) landAndCleanUp(ctx context.Context, step *LargeStep, propo
 	if step.Outcome, step.FenceMilliseconds = string(response.Strategy), response.Verdict.FenceMilliseconds; response.Verdict.Refusal != nil {
 		return response.Verdict.Refusal
 	}
-	_ = clock.Sleep(ctx, afterVerdictDuration) // The next query reports the end of ctx.
-	r.phases.startPhase(phaseCleanup)
+	defer time.AfterFunc(afterVerdictDuration, func() { r.phases.startPhase(phaseCleanup) }).Stop()
 	return r.waitForCleanup(ctx, attachedJobsSQL)
 }
 
