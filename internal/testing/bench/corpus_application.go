@@ -20,6 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/dev/devcluster"
+	"github.com/pgland/pgland/internal/sql/proposal/psql"
 	"github.com/pgland/pgland/internal/testing/checker/nodes"
 	"github.com/pgland/pgland/internal/testing/workload"
 )
@@ -45,13 +46,24 @@ type Application struct {
 	reportSQL string
 }
 
-// LoadApplication reads the application in directory.
+// LoadApplication reads the application in directory, and the files that its proposals name in \copy.
 func LoadApplication(directory string) (*Application, error) {
 	proposals, proposalsError := txtar.ParseFile(filepath.Join(directory, "proposals.sql"))
 	traffic, trafficError := txtar.ParseFile(filepath.Join(directory, "traffic.sql"))
 	report, reportError := os.ReadFile(filepath.Join(directory, "report.sql"))
 	if err := errors.Join(proposalsError, trafficError, reportError); err != nil {
 		return nil, err
+	}
+	readDataFile := func(path, _ string) (string, error) {
+		data, err := os.ReadFile(filepath.Join(directory, path))
+		return string(data), err
+	}
+	for index, file := range proposals.Files {
+		script, err := psql.Resolve(string(file.Data), psql.Options{ReadFile: readDataFile})
+		if err != nil {
+			return nil, fmt.Errorf("read proposal %s: %w", file.Name, err)
+		}
+		proposals.Files[index].Data = []byte(script.Text)
 	}
 	return &Application{Directory: directory, Proposals: proposals.Files, traffic: traffic.Files, reportSQL: string(report)}, nil
 }

@@ -14,12 +14,14 @@ type section struct {
 	// argument is the check's name or the effect's destination.
 	argument string
 	sql      string
+	// statements is sql of a change.
+	statements []statement
 }
 
 // splitFile is the checker's own reading of a file that pgland accepted, so it
 // validates nothing.
 func splitFile(source string) ([]section, error) {
-	source = strings.TrimPrefix(source, "\ufeff")
+	source, copyData := extractCopyData(strings.TrimPrefix(source, "\ufeff"))
 	scanned, err := pgquery.Scan(source)
 	if err != nil {
 		return nil, err
@@ -47,7 +49,12 @@ func splitFile(source string) ([]section, error) {
 		}
 	}
 	closeSection()
-	return sections, nil
+	for index := 0; err == nil && index < len(sections); index++ {
+		if sections[index].kind == "change" {
+			sections[index].statements, copyData, err = splitStatements(sections[index].sql, copyData)
+		}
+	}
+	return sections, err
 }
 
 // removeImageSchemas replaces "public." in pgland_new.public.TABLE by spaces, and likewise for

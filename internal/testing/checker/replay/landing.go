@@ -135,7 +135,7 @@ func (d *Database) execute(ctx context.Context, landing Landing, rows []commitlo
 	}
 	setRole := "SET LOCAL SESSION AUTHORIZATION " + pgx.Identifier{landing.Role}.Sanitize()
 	for _, change := range changes {
-		if _, err := transaction.Exec(ctx, setRole+";"+change.sql); err != nil {
+		if err := executeChange(ctx, transaction, landing.Role, change); err != nil {
 			return result, result.recordFailure("the change", err)
 		}
 	}

@@ -67,6 +67,13 @@ var steps = []struct {
 		source: "SET LOCAL timezone = 'Asia/Tokyo'; UPDATE accounts SET due = '2021-01-01 09:00' WHERE id = 1", sql: "UPDATE accounts SET due = '2021-01-01 09:00Z' WHERE id = 1",
 		expectedMismatch: "new rows of public.accounts",
 	},
+	// A second execution would add 2 if the first had committed.
+	{source: "BEGIN;\nUPDATE accounts SET balance = balance + 1 WHERE id = 3;\nCOMMIT;", sql: "UPDATE accounts SET balance = balance + 1 WHERE id = 3"},
+	{
+		source: "CREATE TEMP TABLE credits (id int, note text);\nCOPY credits FROM STDIN CSV;\n3,it's; -- pgland:check\n\\.\nCOPY credits FROM STDIN;\n5\tb\n\\.\n" +
+			"UPDATE accounts SET balance = balance + length(note) FROM credits WHERE credits.id = accounts.id",
+		sql: "UPDATE accounts SET balance = balance + CASE id WHEN 3 THEN 21 ELSE 1 END WHERE id IN (3, 5)",
+	},
 	{sql: "UPDATE accounts SET id = 30 WHERE id = 7; UPDATE accounts SET id = 7 WHERE id = 8; UPDATE accounts SET id = 8 WHERE id = 30"},
 	{sql: "TRUNCATE events; INSERT INTO events VALUES ('b')"},
 }

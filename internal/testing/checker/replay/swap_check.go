@@ -64,12 +64,11 @@ func (d *Database) executeOntoCopies(ctx context.Context, landing Landing, secti
 		cleanup += fmt.Sprintf(`ALTER TABLE %s ENABLE ALWAYS TRIGGER checker_capture; TRUNCATE pgland_old.%s, pgland_new.%[2]s;`, pair.live.Name, name)
 	}
 	var result execution
-	setRole := "SET LOCAL SESSION AUTHORIZATION " + pgx.Identifier{landing.Role}.Sanitize() + ";"
 	for _, change := range sections {
 		if change.kind != "change" {
 			continue
 		}
-		if _, err := transaction.Exec(ctx, setRole+change.sql); err != nil {
+		if err := executeChange(ctx, transaction, landing.Role, change); err != nil {
 			return outcome, false, result.recordFailure("the change", err)
 		}
 	}
