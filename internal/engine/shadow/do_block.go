@@ -16,8 +16,9 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// A DO block without loops is a list of statements. Each value of a variable is a
+// A DO block is a list of statements. Each value of a variable is a
 // local table with at most one row, and each condition that raises an error is a guard.
+// do_block_loop.go adds loops.
 
 // errorLevel is that of RAISE EXCEPTION, from PostgreSQL's elog.h.
 const errorLevel = 21
@@ -35,6 +36,7 @@ type blockFields struct {
 	TypeName   string      `json:"typname"`
 	IsNotNull  bool        `json:"notnull"`
 	Default    blockNode   `json:"default_val"`
+	Variable   blockNode   `json:"var"`
 	Query      any         `json:"query"`
 	Expression blockNode   `json:"expr"`
 	Statement  blockNode   `json:"sqlstmt"`
@@ -132,12 +134,12 @@ func hasDeclaredCollation(body string) bool {
 
 func (b *doBlock) declareVariable(ctx context.Context, datum blockNode) error {
 	kind, variable := datum.split()
-	if kind == "row" {
+	if kind == "row" || kind == "rec" || kind == "recfield" { // Only a loop can assign a record.
 		return nil
 	}
 	typeName := variable.DataType.getFields().TypeName
 	if kind != "var" || variable.IsNotNull || syntax.ParseExpression("CAST(NULL AS "+typeName+")") == nil {
-		return newBlockObstacle("a variable that is a record, NOT NULL, or declared with %TYPE")
+		return newBlockObstacle("a variable that is NOT NULL, or declared with %TYPE")
 	}
 	b.typeNames[variable.Name] = typeName
 	b.values[variable.Name] = fmt.Sprintf("(SELECT CAST(NULL AS %s) AS %s)", typeName, syntax.QuoteIdentifier(variable.Name))
@@ -187,13 +189,13 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 	case "perform":
 		return b.addSQL(ctx, fields.Expression.getSQL())
 	case "assign":
-		sql := fields.Expression.getSQL()
-		tokens, err := syntax.Scan(sql)
-		if err != nil || (tokens[1].Token != pg.Token_COLON_EQUALS && tokens[1].Token != pg.Token_ASCII_61) {
-			return newBlockObstacle("an assignment to a field or an element")
+		names, expression, err := splitAssignment(fields.Expression.getSQL())
+		if err != nil {
+			return err
 		}
-		name := syntax.GetNames(syntax.ParseExpression(sql[:tokens[0].End]).GetColumnRef().GetFields())
-		return b.assignRow(ctx, name, "", `SELECT (SELECT `+sql[tokens[1].End:]+`)`)
+		return b.assignRow(ctx, names, "", `SELECT (SELECT `+expression+`)`)
+	case "fors":
+		return b.addLoop(ctx, fields)
 	case "assert":
 		return b.addCondition(ctx, `(`+fields.Condition.getSQL()+`) IS NOT TRUE`, []blockNode{{"raise": {Level: errorLevel}}})
 	case "raise":
@@ -205,7 +207,16 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 		}
 		return b.addCondition(ctx, `(`+fields.Condition.getSQL()+`) IS NOT TRUE`, fields.Else)
 	}
-	return newBlockObstacle("a loop, a cursor, a nested block, a call or dynamic SQL")
+	return newBlockObstacle("a loop that is not over a query, a cursor, a nested block, a call or dynamic SQL")
+}
+
+// splitAssignment returns the variable and the expression of sql, which is "name := expression".
+func splitAssignment(sql string) (names []string, expression string, err error) {
+	tokens, err := syntax.Scan(sql)
+	if err != nil || (tokens[1].Token != pg.Token_COLON_EQUALS && tokens[1].Token != pg.Token_ASCII_61) {
+		return nil, "", newBlockObstacle("an assignment to a field or an element")
+	}
+	return syntax.GetNames(syntax.ParseExpression(sql[:tokens[0].End]).GetColumnRef().GetFields()), sql[tokens[1].End:], nil
 }
 
 // addCondition takes the statements that run if condition is true.
@@ -242,7 +253,15 @@ func (b *doBlock) substituteVariables(sql string) (string, error) {
 	if b.hasUnprovenName(node) {
 		return "", newBlockObstacle("a variable's name alone in ORDER BY, GROUP BY or DISTINCT ON, or in a definition")
 	}
-	syntax.Replace(node, func(reference *pg.Node) *pg.Node { return syntax.ParseExpression(b.findValue(reference)) })
+	syntax.Replace(node, func(reference *pg.Node) *pg.Node {
+		if b.findValue(reference) == undefinedValue {
+			err = errVariableAfterLoop
+		}
+		return syntax.ParseExpression(b.findValue(reference))
+	})
+	if err != nil {
+		return "", err
+	}
 	return relational.DeparseStatement(node)
 }
 
@@ -284,6 +303,9 @@ func (b *doBlock) addSQL(ctx context.Context, sql string) error {
 
 // assignRow sets the variables in names to the row of query, which follows the clause with.
 func (b *doBlock) assignRow(ctx context.Context, names []string, with, query string) error {
+	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return b.typeNames[name] == "" }) {
+		return newBlockObstacle("an assignment to a record")
+	}
 	tableName := b.takeName()
 	var definitions []string
 	values := map[string]string{}
@@ -305,10 +327,7 @@ func (b *doBlock) assignInto(ctx context.Context, fields blockFields) error {
 	if err != nil || json.Unmarshal(fields.Target, &target) != nil || node.GetSelectStmt() == nil {
 		return newBlockObstacle("RETURNING ... INTO")
 	}
-	var names []string
-	for _, field := range target.getFields().Fields {
-		names = append(names, field.Name)
-	}
+	names := target.getFields().listFieldNames()
 	rows := `(` + fields.Statement.getSQL() + `) pgland_rows`
 	if fields.IsStrict {
 		err = b.addCondition(ctx, `(SELECT pg_catalog.count(*) FROM `+rows+`) OPERATOR(pg_catalog.<>) 1`, []blockNode{{"raise": {Level: errorLevel}}})

@@ -289,6 +289,8 @@ func (p *planner) rankAnchor(analyzed *analyzedSQL, group []*relational.Read, pi
 	writes := p.expected.getWrites(first.table.Table)
 	rank := 0
 	switch {
+	case first.table.isOnlyJoined:
+		return 0
 	case first.fragment != nil && first.fragment.owner.isConstant && analyzed.needsRepair:
 		return 0
 	case first.fragment != nil:

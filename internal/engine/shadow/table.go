@@ -60,6 +60,8 @@ type table struct {
 	guardedColumns []string
 	// isIntermediate is true if the statement that fills the local table also reads it.
 	isIntermediate bool
+	// isOnlyJoined keeps statements that read the local table out of its unit, which is repaired as a whole.
+	isOnlyJoined bool
 	// deletedFrom is set if the local table has the rows that were deleted from that table.
 	deletedFrom *table
 }

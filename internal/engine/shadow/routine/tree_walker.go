@@ -160,7 +160,7 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 		switch {
 		case visitFragment != nil:
 			err = visitFragment(fragment.Node)
-		case isPlainQuery(fragment.Node):
+		case IsPlainQuery(fragment.Node):
 			w.found.Add(Traits{TableNames: listTableNames(fragment.Node)})
 		default:
 			err = obstacle.New("Write what the function does as plain statements, each for all its rows.", "function %s writes or locks rows, or executes a command", called.Name)
@@ -177,8 +177,8 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 	return w.inspectTree(ctx, body.statement.Parameters)
 }
 
-// isPlainQuery is true for a query that neither writes nor locks rows.
-func isPlainQuery(fragment *pg.Node) bool {
+// IsPlainQuery is true for a query that neither writes nor locks rows.
+func IsPlainQuery(fragment *pg.Node) bool {
 	return (fragment.GetSelectStmt() != nil || fragment.GetReturnStmt() != nil) && !syntax.Contains(fragment, func(node any) bool {
 		switch node.(type) {
 		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause, *pg.LockingClause, *pg.RangeTableSample:

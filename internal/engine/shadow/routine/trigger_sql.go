@@ -126,7 +126,7 @@ func (t *Trigger) addFragment(fragment *pg.Node) error {
 		t.Inserts = append(t.Inserts, Insert{target, columns})
 		fragment = insert.SelectStmt
 	}
-	if fragment != nil && !isPlainQuery(fragment) {
+	if fragment != nil && !IsPlainQuery(fragment) {
 		return obstacle.New(simplifyTrigger, "its function locks rows, or executes another command than SELECT, INSERT, UPDATE or DELETE")
 	}
 	var err error
