@@ -39,6 +39,7 @@ Each file records one design decision: the problem, every option with its measur
 - [local-clusters](local-clusters.md): Running clusters on one machine
 - [lock-order](lock-order.md): What an application can observe of a plan
 - [long-copies](long-copies.md): Copies of billions of rows
+- [loops](loops.md): Staging a loop by key
 - [majority-confirmation](majority-confirmation.md): Following the primary, and proving that a verdict is replicated
 - [node-agent](node-agent.md): Fences on a primary without CPU time
 - [object-changes](object-changes.md): Backup tables, setval and view refreshes

@@ -3,14 +3,17 @@ package shadow
 // This file inlines the functions that a loop performs. The rules are those of do_block_loop.go.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -165,4 +168,48 @@ func (l *loop) declareFunctionVariable(ctx context.Context, scope *loopScope, da
 	}
 	scope.values[variable.Name] = "CAST(NULL AS " + typeName + ")"
 	return nil
+}
+
+// formatCallLoop returns a DO statement whose loop is the same as the query sql, if that only calls for each of
+// its rows a function that cannot be staged as an expression. It returns "" for any other query.
+func (p *planner) formatCallLoop(ctx context.Context, sql string) (string, error) {
+	var parts printer
+	query := parts.parse("%s", sql).GetSelectStmt()
+	rows := &pg.SelectStmt{FromClause: query.FromClause, WhereClause: query.WhereClause, SortClause: query.SortClause}
+	if len(query.TargetList) != 1 || len(query.FromClause) == 0 || query.TargetList[0].GetResTarget().Val.GetFuncCall() == nil {
+		return "", nil
+	}
+	target := query.TargetList[0].GetResTarget()
+	call := target.Val.GetFuncCall()
+	_, name := syntax.SplitName(call.Funcname)
+	isSortedByResult := slices.ContainsFunc(query.SortClause, func(item *pg.Node) bool {
+		key := item.GetSortBy().Node
+		return key.GetColumnRef() == nil || slices.Equal(syntax.GetNames(key.GetColumnRef().Fields), []string{cmp.Or(target.Name, name)})
+	})
+	rows.TargetList = query.TargetList
+	if isSortedByResult || parts.formatQuery(rows) != parts.formatQuery(query) {
+		return "", nil
+	}
+	bound, err := relational.Bind(ctx, p.connection, sql)
+	if err != nil || !slices.ContainsFunc(bound.Functions, func(called relational.Function) bool { return called.Name == name && called.Language == "plpgsql" }) {
+		return "", err
+	}
+	_, err = p.routines.InspectStatement(ctx, bound)
+	if _, isObstacle := errors.AsType[*obstacle.Error](err); !isObstacle {
+		return "", err
+	}
+	rows.TargetList = nil
+	for index, argument := range call.Args {
+		// A constant stays in the call, which determines its type.
+		if argument.GetAConst() == nil && argument.GetNamedArgExpr() == nil {
+			fieldName := fmt.Sprint("pgland_argument_", index)
+			rows.TargetList = append(rows.TargetList, pg.MakeResTargetNodeWithNameAndVal(fieldName, argument, 0))
+			call.Args[index] = syntax.ParseExpression("pgland_call." + fieldName)
+		}
+	}
+	if len(rows.TargetList) == 0 {
+		return "", nil
+	}
+	block := fmt.Sprintf(`DECLARE pgland_call record; BEGIN FOR pgland_call IN (%s) LOOP PERFORM %s; END LOOP; END`, parts.formatQuery(rows), parts.formatExpression(target.Val))
+	return `DO ` + syntax.QuoteLiteral(block), parts.err
 }

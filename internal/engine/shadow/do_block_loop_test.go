@@ -36,8 +36,9 @@ const (
 func TestLoopGivesTheResultOfPlainSQL(t *testing.T) {
 	t.Parallel()
 	for name, s := range map[string]scenario{
-		"posting function": {change: postingLoopSQL, staged: customerPostingsSQL + `; INSERT INTO wallets VALUES (1201, 5, 'a')`},
-		"nested calls":     {change: feeLoopSQL, staged: customerPostingsSQL + `; UPDATE fees SET fee = 9.5, wallet_id = 7 WHERE id = 3; DELETE FROM fees WHERE id = 4`},
+		"posting function":  {change: postingLoopSQL, staged: customerPostingsSQL + `; INSERT INTO wallets VALUES (1201, 5, 'a')`},
+		"nested calls":      {change: feeLoopSQL, staged: customerPostingsSQL + `; UPDATE fees SET fee = 9.5, wallet_id = 7 WHERE id = 3; DELETE FROM fees WHERE id = 4`},
+		"call for each row": {change: `SELECT post_entry(wallet_id, '25') FROM fees WHERE fee > 9 ORDER BY fee`, staged: customerPostingsSQL + `; UPDATE fees SET fee = 10 WHERE id = 3`},
 		"statements in the body": {
 			change: `DO $$DECLARE wallet_key int; old_balance numeric(9, 1); half int; bonus int := 7; BEGIN
 				FOR wallet_key, old_balance IN SELECT id, balance FROM wallets WHERE balance % 3 = 0 LOOP
@@ -122,5 +123,23 @@ func TestLoopWhoseIterationsCanInteractIsAnObstacle(t *testing.T) {
 			FOR w IN SELECT id FROM wallets WHERE id < 9 ORDER BY id LOOP ` + test.body + `; END LOOP; END$$`)
 		require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, test.body)
 		assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, test.cause, test.body)
+	}
+}
+
+func TestLoopIsNotSwappedAfterItsFunctionChanges(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"replaced": `CREATE OR REPLACE FUNCTION post_entry(target_id bigint, amount bigint) RETURNS void LANGUAGE plpgsql AS $$BEGIN RAISE 'disabled'; END$$`,
+		"revoked":  `REVOKE EXECUTE ON FUNCTION post_entry FROM PUBLIC, app`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: walletsSQL})
+			current := f.stage(f.submit(postingLoopSQL))
+			f.beforeSwap = func() { f.write(command) }
+			_, err := f.finish(current)
+			var refusal *model.Refusal
+			require.ErrorAs(t, err, &refusal)
+			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM entries`))
+		})
 	}
 }

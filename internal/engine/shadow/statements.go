@@ -69,6 +69,13 @@ func (p *planner) addSelect(ctx context.Context, node *pg.Node, sql string) erro
 			return p.addSetting(ctx, name, sql)
 		}
 	}
+	block, err := p.formatCallLoop(ctx, sql)
+	if err != nil {
+		return err
+	}
+	if block != "" {
+		return p.addStatement(ctx, block)
+	}
 	return p.addDataStatement(ctx, sql)
 }
 
