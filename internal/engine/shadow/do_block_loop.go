@@ -14,6 +14,7 @@ package shadow
 // journal/loops.md has the alternatives.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -137,22 +138,17 @@ func (l *loop) addLoopQuery(ctx context.Context, scope *loopScope, fields blockF
 	}
 	err = l.checkVariableTypes(ctx)
 	kind, target := fields.Variable.split()
-	if err != nil || kind != "rec" {
-		return firstError(err, func() error { return l.assignValues(ctx, scope, target.listFieldNames(), values) })
+	if err != nil {
+		return err
+	}
+	if kind != "rec" {
+		return l.assignValues(ctx, scope, target.listFieldNames(), values)
 	}
 	for index, name := range slices.Backward(fieldNames) { // The first field with a name hides the others.
 		scope.values[target.Name+"."+name] = values[index]
 		scope.assignedNames = append(scope.assignedNames, target.Name+"."+name)
 	}
 	return nil
-}
-
-// firstError returns err, or calls next if that is nil.
-func firstError(err error, next func() error) error {
-	if err != nil {
-		return err
-	}
-	return next()
 }
 
 func (f blockFields) listFieldNames() (names []string) {
@@ -235,14 +231,18 @@ func (l *loop) addBodyStatement(ctx context.Context, scope *loopScope, kind stri
 		return l.addCall(ctx, scope, fields.Expression.getSQL())
 	case kind == "assign":
 		names, expression, err := splitAssignment(fields.Expression.getSQL())
-		return firstError(err, func() error { return l.assignExpression(ctx, scope, names, expression) })
+		if err != nil {
+			return err
+		}
+		return l.assignExpression(ctx, scope, names, expression)
 	case kind == "raise" && fields.Level < errorLevel && len(fields.Options) == 0 && !slices.ContainsFunc(fields.Parameters, isFallible):
 		return nil
 	case kind == "if" && len(fields.Then) > 0 && fields.Then[0].getFields().Level >= errorLevel && len(fields.ElseIfs)+len(fields.Else) == 0:
 		condition, err := l.substituteExpression(ctx, scope, fields.Condition.getSQL())
-		return firstError(err, func() error {
-			return l.addGuard(ctx, guard{`SELECT ` + l.formatFrom() + ` WHERE ` + condition, newDeclination("its loop raises an error")})
-		})
+		if err != nil {
+			return err
+		}
+		return l.addGuard(ctx, guard{`SELECT ` + l.formatFrom() + ` WHERE ` + condition, newDeclination("its loop raises an error")})
 	}
 	return newLoopObstacle("has a statement other than UPDATE, INSERT, an assignment, PERFORM of a function, or an IF that raises an error")
 }
@@ -284,13 +284,13 @@ func (s *loopScope) substituteNames(root *pg.Node, target *table, alias string) 
 func (l *loop) substituteExpression(ctx context.Context, scope *loopScope, expression string) (string, error) {
 	var parts printer
 	node := parts.parse("SELECT (%s)", expression)
-	err := firstError(parts.err, func() error { return scope.substituteNames(node, nil, "") })
+	err := cmp.Or(parts.err, scope.substituteNames(node, nil, ""))
 	if err != nil {
 		return "", err
 	}
 	value := parts.formatExpression(node.GetSelectStmt().TargetList[0].GetResTarget().Val)
 	_, err = l.bindScalarStatement(ctx, `SELECT `+value+` `+l.formatFrom())
-	return value, firstError(parts.err, func() error { return err })
+	return value, cmp.Or(parts.err, err)
 }
 
 // bindScalarStatement binds sql, and requires that its functions take and return one row and that its operators are built in.
@@ -309,7 +309,10 @@ func (l *loop) bindScalarStatement(ctx context.Context, sql string) (*relational
 
 func (l *loop) assignExpression(ctx context.Context, scope *loopScope, names []string, expression string) error {
 	value, err := l.substituteExpression(ctx, scope, expression)
-	return firstError(err, func() error { return l.assignValues(ctx, scope, names, []string{value}) })
+	if err != nil {
+		return err
+	}
+	return l.assignValues(ctx, scope, names, []string{value})
 }
 
 // assignValues sets the variables in names to values, which are expressions on l.iterations.
@@ -339,9 +342,10 @@ func (l *loop) assignColumns(ctx context.Context, scope *loopScope, names []stri
 	if err == nil {
 		err = l.checkVariableTypes(ctx)
 	}
-	return firstError(err, func() error {
-		return l.addDataStatement(ctx, with+` INSERT INTO `+l.iterations.QualifiedName+` `+query)
-	})
+	if err != nil {
+		return err
+	}
+	return l.addDataStatement(ctx, with+` INSERT INTO `+l.iterations.QualifiedName+` `+query)
 }
 
 // checkIndependence enforces rules 1, 2 and 4 for what the statements of the body set off.

@@ -67,7 +67,10 @@ func (l *loop) addCall(ctx context.Context, caller *loopScope, query string) err
 	caller.values["found"] = "true"
 	l.callDepth++
 	defer func() { l.callDepth-- }()
-	return firstError(parts.err, func() error { return l.addFunctionBody(ctx, called, arguments) })
+	if parts.err != nil {
+		return parts.err
+	}
+	return l.addFunctionBody(ctx, called, arguments)
 }
 
 // loadFunction returns the element of functions that call names.
@@ -144,7 +147,10 @@ func (l *loop) addFunctionBody(ctx context.Context, called *inlinedFunction, arg
 	}
 	scope.typeNames[""] = called.resultType
 	value, err := l.substituteExpression(ctx, scope, result.getSQL())
-	return firstError(err, func() error { return l.assignValues(ctx, scope, []string{""}, []string{value}) })
+	if err != nil {
+		return err
+	}
+	return l.assignValues(ctx, scope, []string{""}, []string{value})
 }
 
 func (l *loop) declareFunctionVariable(ctx context.Context, scope *loopScope, datum blockNode) error {
@@ -159,8 +165,11 @@ func (l *loop) declareFunctionVariable(ctx context.Context, scope *loopScope, da
 	// A domain can reject the initial NULL.
 	var isDomain bool
 	err := l.connection.QueryRow(ctx, `SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = $1::text::pg_catalog.regtype`, typeName).Scan(&isDomain)
-	if err != nil || isDomain {
-		return firstError(err, func() error { return newLoopObstacle("performs a function with a variable of the domain %s", typeName) })
+	if err != nil {
+		return err
+	}
+	if isDomain {
+		return newLoopObstacle("performs a function with a variable of the domain %s", typeName)
 	}
 	scope.typeNames[variable.Name] = typeName
 	if variable.Default != nil {

@@ -207,7 +207,11 @@ func (l *loop) addInsertOfIterations(ctx context.Context, insert *pg.InsertStmt)
 	}
 	insert.SelectStmt = parts.parse("SELECT %s %s", strings.Join(targets, ", "), source)
 	sql, deparseError := relational.DeparseStatement(node)
-	return firstError(cmp.Or(err, parts.err, deparseError), func() error { return l.addDataStatement(ctx, sql) })
+	err = cmp.Or(err, parts.err, deparseError)
+	if err != nil {
+		return err
+	}
+	return l.addDataStatement(ctx, sql)
 }
 
 // hasOnlySequenceDefault reports whether the role can use the sequence of the column name, and no other default of target uses one.
