@@ -34,6 +34,8 @@ All figures are from five shared cores of a machine with a load average above 10
 
 After those three runs, each of 19,415 entries had the balance that its wallet's entries give in the order of their identifiers, and the loop's entries were in its order.
 
+In 60 differential cases, 48 landed staged, 8 in place, and 4 were refused with the error of plain SQL. None differed from it.
+
 ## Open
 
 - A transfer updates one table twice, and often the same house account in every iteration. It still depends on the queue.
