@@ -67,8 +67,8 @@ var steps = []struct {
 		source: "SET LOCAL timezone = 'Asia/Tokyo'; UPDATE accounts SET due = '2021-01-01 09:00' WHERE id = 1", sql: "UPDATE accounts SET due = '2021-01-01 09:00Z' WHERE id = 1",
 		expectedMismatch: "new rows of public.accounts",
 	},
-	// A second execution would add 2 if the first had committed.
-	{source: "BEGIN;\nUPDATE accounts SET balance = balance + 1 WHERE id = 3;\nCOMMIT;", sql: "UPDATE accounts SET balance = balance + 1 WHERE id = 3"},
+	// If the checker executed COMMIT, its model would keep this row beside the landed one.
+	{source: "BEGIN;\nINSERT INTO ledger (account_id, amount) VALUES (3, 1);\nCOMMIT;", sql: "INSERT INTO ledger (account_id, amount) VALUES (3, 1)"},
 	{
 		source: "CREATE TEMP TABLE credits (id int, note text);\nCOPY credits FROM STDIN CSV;\n3,it's; -- pgland:check\n\\.\nCOPY credits FROM STDIN;\n5\tb\n\\.\n" +
 			"UPDATE accounts SET balance = balance + length(note) FROM credits WHERE credits.id = accounts.id",
