@@ -25,7 +25,7 @@ func (f *runFlags) addClusterFlags(command *cobra.Command) {
 	f.addNewClusterFlags(flags)
 	flags.StringVar(&f.executable, "pgland", "", "pgland executable (default the one beside this program); with --existing, it may be another version")
 	flags.StringVar(&f.template, "template", "", "directory that keeps the dataset between runs; the first run creates it")
-	for _, name := range []string{"keep", "setting", "wal-mb", "wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
+	for _, name := range []string{"keep", "setting", "wal-mb", "wal-dir", "standby-wal-dir", "branch-dir", "branch-cpus", "server-toml", "branch-host-toml", "template"} {
 		command.MarkFlagsMutuallyExclusive("existing", name)
 	}
 }
@@ -36,6 +36,7 @@ func (f *runFlags) addNewClusterFlags(flags *pflag.FlagSet) {
 	flags.StringToStringVar(&f.settings, "setting", nil, "PostgreSQL setting NAME=VALUE for every node")
 	flags.Int64Var(&f.walMegabytes, "wal-mb", 0, "WAL to preallocate on each node (default 1 MB for each 30 writes/s of --rate)")
 	flags.StringVar(&f.walDirectory, "wal-dir", "", "parent of the nodes' WAL, which the PostgreSQL account must reach (default --work-dir)")
+	flags.StringVar(&f.standbyWALDirectory, "standby-wal-dir", "", "parent of the standbys' WAL, on another device than the primary's (default --wal-dir)")
 	flags.StringVar(&f.branchDirectory, "branch-dir", "", "parent of the branch host's files (default --work-dir)")
 	flags.StringVar(&f.branchCPUs, "branch-cpus", "", "cores to which the branch host is confined, such as 24-31")
 	flags.StringVar(&f.serverTOML, "server-toml", "", "extra configuration of the servers")
@@ -58,7 +59,7 @@ func (f *runFlags) useTarget(ctx context.Context, use func(bench.Target) error) 
 		return err
 	}
 	directory, keepsFiles := cmp.Or(f.options.WorkDirectory, os.TempDir()), f.keepsCluster
-	for _, path := range []*string{&directory, &options.WALDirectory, &options.BranchHostDirectory} {
+	for _, path := range []*string{&directory, &options.WALDirectory, &options.StandbyWALDirectory, &options.BranchHostDirectory} {
 		if *path == "" {
 			continue
 		}
@@ -113,6 +114,7 @@ func (f *runFlags) getClusterOptions() (devcluster.Options, error) {
 	options.NodeCount = cmp.Or(f.nodeCount, options.NodeCount)
 	options.Logger, options.Settings = f.options.Logger, f.settings
 	options.PreallocatedWALBytes, options.WALDirectory = f.walMegabytes<<20, f.walDirectory
+	options.StandbyWALDirectory = f.standbyWALDirectory
 	options.BranchHostDirectory, options.BranchHostCPUs = f.branchDirectory, f.branchCPUs
 	var fileSystem unix.Statfs_t
 	_ = unix.Statfs(cmp.Or(f.branchDirectory, f.options.WorkDirectory, os.TempDir()), &fileSystem)
@@ -135,6 +137,7 @@ type clusterFlags struct {
 	settings                      map[string]string
 	walMegabytes                  int64
 	walDirectory, branchDirectory string
+	standbyWALDirectory           string
 	branchCPUs                    string
 	serverTOML, branchHostTOML    string
 	nodeCount                     int

@@ -200,8 +200,12 @@ func (p *Process) startPlainNode(ctx context.Context) error {
 	instance := p.GetInstance()
 	options := p.cluster.state.Options
 	err := errors.Join(instance.Kill(ctx), instance.Configure(settings))
-	if err == nil && options.WALDirectory != "" {
-		err = instance.MoveWAL(ctx, filepath.Join(options.WALDirectory, p.Name))
+	walDirectory := options.WALDirectory
+	if options.StandbyWALDirectory != "" && p.Name != p.cluster.Nodes[0].Name {
+		walDirectory = options.StandbyWALDirectory
+	}
+	if err == nil && walDirectory != "" {
+		err = instance.MoveWAL(ctx, filepath.Join(walDirectory, p.Name))
 	}
 	if err = errors.Join(err, instance.PreallocateWAL(options.PreallocatedWALBytes)); err != nil {
 		return err

@@ -45,6 +45,9 @@ type Options struct {
 	// WALDirectory, unless it is empty, holds the WAL of the nodes without Patroni.
 	// The PostgreSQL account must be able to reach it by this absolute path.
 	WALDirectory string `json:"wal_directory"`
+	// StandbyWALDirectory, unless it is empty, replaces WALDirectory for all nodes but the first.
+	// Their flushes then do not queue with the first node's on one device (journal/scorecard.md).
+	StandbyWALDirectory string `json:"standby_wal_directory"`
 	// BranchHostDirectory, unless it is empty, replaces the cluster's directory as
 	// the parent of the branch hosts'. It is absolute, without symbolic links.
 	BranchHostDirectory string `json:"branch_host_directory"`
