@@ -13,6 +13,9 @@ import (
 // clockTicksPerSecond is USER_HZ, the unit of /proc/PID/stat.
 const clockTicksPerSecond = 100
 
+// benchmarkProcessName is the name of this program among the processes of a cluster.
+const benchmarkProcessName = "benchmark"
+
 // MachineFigures describes the machine that runs the benchmark. A figure that
 // cannot be read is 0.
 type MachineFigures struct {
@@ -81,7 +84,7 @@ func (m *machineSampler) takeFigures() MachineFigures {
 // readCPUSeconds returns the CPU time of this program and of each process of the
 // cluster, with the children that run or have exited.
 func (m *machineSampler) readCPUSeconds() map[string]float64 {
-	seconds := map[string]float64{"benchmark": readProcessStat(os.Getpid()).CPUTime()}
+	seconds := map[string]float64{benchmarkProcessName: readProcessStat(os.Getpid()).CPUTime()}
 	for _, process := range m.processes {
 		for _, id := range process.ListTree() {
 			seconds[process.Name] += getTreeCPUSeconds(readProcessStat(id.PID))

@@ -28,7 +28,8 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 	}
 	var capacity Capacity
 	for range maxRateStepCount {
-		step, err := r.measureRate(ctx, r.report.Rate, r.report.HotRowRate)
+		r.report.CPU.WithoutPgland = CPUUsage{}
+		step, err := r.measureRate(ctx, r.report.Rate, r.report.HotRowRate, &r.report.CPU.WithoutPgland)
 		if err != nil {
 			return err
 		}
@@ -39,7 +40,7 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 		r.report.Rate, r.report.HotRowRate = step.GetFallbackRates(r.report.HotRowRate)
 	}
 	ordinaryRate := r.report.Rate - r.report.HotRowRate
-	capacity.Saturated, err = r.measureRate(ctx, ordinaryRate+workload.ReferenceHotRowRate, workload.ReferenceHotRowRate)
+	capacity.Saturated, err = r.measureRate(ctx, ordinaryRate+workload.ReferenceHotRowRate, workload.ReferenceHotRowRate, &CPUUsage{})
 	if err != nil {
 		return err
 	}
@@ -47,14 +48,16 @@ func (r *scorecardRunner) measureCapacity(ctx context.Context) (err error) {
 	return nil
 }
 
-// measureRate runs the reference load at rate, which includes hotRowRate, for one quiet period.
-func (r *scorecardRunner) measureRate(ctx context.Context, rate, hotRowRate float64) (workload.LoadResult, error) {
+// measureRate runs the reference load at rate, which includes hotRowRate, for one quiet period, which it adds to usage.
+func (r *scorecardRunner) measureRate(ctx context.Context, rate, hotRowRate float64, usage *CPUUsage) (workload.LoadResult, error) {
 	r.scenario.Rate = rate
 	r.scenario.HotRowRate = hotRowRate
 	stopTraffic, err := r.startTraffic(ctx, nil)
 	if err != nil {
 		return workload.LoadResult{}, err
 	}
+	finish := usage.startMeasurement(r.target.Cluster)
 	result := r.measureQuietPeriod(ctx)
+	finish()
 	return result, errors.Join(stopTraffic(), ctx.Err())
 }

@@ -43,8 +43,24 @@ func (r *ScorecardReport) FormatText() string {
 		}
 	}
 	_ = out.Flush() // A strings.Builder cannot fail.
+	r.CPU.writeCores(&text)
 	r.writeSummary(&text)
 	return text.String()
+}
+
+func (c *ScorecardCPU) writeCores(out io.Writer) {
+	var cells []string
+	for _, period := range []struct {
+		name  string
+		usage CPUUsage
+	}{{"no pgland", c.WithoutPgland}, {"quiet", c.Quiet}, {"parts", c.Busy}} {
+		if period.usage.Seconds > 0 {
+			cells = append(cells, period.name+" "+period.usage.formatCores())
+		}
+	}
+	if len(cells) > 0 {
+		fmt.Fprintf(out, "Cores of %s: %s.\n", strings.Join(cpuClasses, "/"), strings.Join(cells, ", "))
+	}
 }
 
 func (r *ScorecardReport) writeSummary(out io.Writer) {

@@ -25,10 +25,19 @@ type ScorecardReport struct {
 
 	Capacity *Capacity         `json:"capacity,omitempty"`
 	Groups   []*ScorecardGroup `json:"groups"`
+	CPU      ScorecardCPU      `json:"cpu"`
 	// VerifiedCommitCount counts the customers' acknowledged commits that were found in the database.
 	VerifiedCommitCount int `json:"verified_commit_count"`
 	// Failures lists wrong rows and effects, and the errors that ended a group early.
 	Failures []string `json:"failures"`
+}
+
+// ScorecardCPU has the CPU usage at the scorecard's rate.
+type ScorecardCPU struct {
+	WithoutPgland CPUUsage `json:"without_pgland"`
+	// Quiet sums the periods without proposals, and Busy the parts other than "failover" and "backfill".
+	Quiet CPUUsage `json:"without_proposals"`
+	Busy  CPUUsage `json:"with_proposals"`
 }
 
 // ScorecardGroup has the parts that ran on one cluster.

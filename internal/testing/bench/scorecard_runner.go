@@ -137,7 +137,9 @@ func (r *scorecardRunner) measureParts(ctx context.Context) (err error) {
 	isDrained := true
 	for _, name := range r.partNames {
 		if isDrained {
+			finish := r.report.CPU.Quiet.startMeasurement(r.target.Cluster)
 			group.Quiet.Append(r.measureQuietPeriod(ctx))
+			finish()
 		}
 		part := &ScorecardPart{Name: name, HasInheritedBacklog: !isDrained}
 		group.Parts = append(group.Parts, part)
@@ -179,6 +181,9 @@ func (r *scorecardRunner) measurePart(ctx context.Context, part *ScorecardPart) 
 			return err
 		}
 		defer func() { part.LockWaits = finishWatching() }()
+	}
+	if part.Name != partFailover && part.Name != partBackfill {
+		defer r.report.CPU.Busy.startMeasurement(r.target.Cluster)()
 	}
 	part.Customers, err = r.meter.measureLoad(ctx, func() error {
 		if part.Name == partBackfill {

@@ -41,6 +41,9 @@ func TestScorecardReportsPartsThatPassTheirDeadline(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, report.Failures)
 	assert.Positive(t, report.VerifiedCommitCount)
+	assert.Positive(t, report.CPU.Busy.CPUSeconds[cpuPrimary])
+	assert.Zero(t, report.CPU.Busy.CPUSeconds[cpuStandbys], "NodeCount is 1")
+	assert.Regexp(t, `\nCores of primary/standbys/.*: quiet [0-9./]+, parts [0-9./]+\n`, report.FormatText())
 	assert.Regexp(t, `\nsingle .* ms, deadline +12/50 MISS `, report.FormatText())
 	assert.ErrorContains(t, report.Err(), "were unfinished")
 }
@@ -110,6 +113,8 @@ func TestLongestScorecardTableHasUnder2000Characters(t *testing.T) {
 		Failures: []string{strings.Repeat("failure ", 1000)},
 	}
 	report.Scorecard.Seed = 1<<32 - 1
+	usage := CPUUsage{Seconds: 1, CPUSeconds: map[string]float64{cpuPrimary: 20}}
+	report.CPU = ScorecardCPU{WithoutPgland: usage, Quiet: usage, Busy: usage}
 	for _, names := range [][]string{smallParts, largeParts} {
 		group := &ScorecardGroup{Quiet: overloaded}
 		for _, name := range names {
