@@ -121,6 +121,7 @@ func (f *runFlags) getClusterOptions() (devcluster.Options, error) {
 	options.NoLoopFile = fileSystem.Type == unix.BTRFS_SUPER_MAGIC
 	options.ServerTOML = f.serverTOML
 	options.BranchHostTOML = f.branchHostTOML
+	options.Partitionable = f.isPartitionable
 	options.WaitsForCPU = !f.ignoresCPULoad
 	if f.omitsServices {
 		options.ServerCount = 0
@@ -142,6 +143,7 @@ type clusterFlags struct {
 	serverTOML, branchHostTOML    string
 	nodeCount                     int
 	omitsServices                 bool
+	isPartitionable               bool
 	// ignoresCPULoad lets landings start on a saturated machine.
 	ignoresCPULoad bool
 	// dataset is nil for a cluster with an empty database.

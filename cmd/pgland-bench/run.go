@@ -58,6 +58,7 @@ func newRunCommand() *cobra.Command {
 	run.addClusterFlags(command)
 	command.MarkFlagsMutuallyExclusive("expect-faults", "kill-server")
 	command.MarkFlagsMutuallyExclusive("expect-faults", "failover")
+	command.MarkFlagsMutuallyExclusive("expect-faults", "partition")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := bench.GetScenario(arguments[0])
@@ -70,6 +71,7 @@ func newRunCommand() *cobra.Command {
 		if !flags.Changed("wal-mb") {
 			run.walMegabytes = int64(scenario.Rate / 30)
 		}
+		run.isPartitionable = scenario.PartitionDelay > 0
 		run.options.Logger = newLogger(command)
 		run.dataset = &workload.DatasetOptions{AccountCount: scenario.AccountCount, Seed: int64(scenario.Seed), Logger: run.options.Logger}
 		// The final save reports an error.
@@ -114,6 +116,9 @@ func bindScenarioFlags(flags *pflag.FlagSet, scenario *bench.Scenario) {
 	flags.IntVar(&scenario.BurstCount, "bursts", scenario.BurstCount, "number of bursts of overlapping proposals")
 	flags.StringSliceVar(&scenario.Kinds, "kinds", scenario.Kinds, "kinds of proposal")
 	flags.StringSliceVar(&scenario.SkippedKinds, "skip-kinds", scenario.SkippedKinds, "kinds of proposal to leave out")
+	flags.StringSliceVar(&scenario.ExtraKinds, "extra-kinds", scenario.ExtraKinds, "kinds of which one proposal each is added to the first half of the run")
+	flags.Int64Var(&scenario.LargeRowCount, "large-rows", scenario.LargeRowCount, "number of rows that a large proposal writes (default 100000)")
+	flags.BoolVar(&scenario.RunsReports, "reports", scenario.RunsReports, "add overlapping reports of 5 s on every node, and DDL on an unrelated table")
 	flags.IntVar(&scenario.SearchCost, "search-cost", scenario.SearchCost, "number of times that long-search hashes each ledger entry")
 	flags.DurationVar(&scenario.ReviewDuration, "review", scenario.ReviewDuration, "pause between a rehearsal and its landing")
 	flags.DurationVar(&scenario.QuietDuration, "quiet", scenario.QuietDuration, "length of each period without proposals")
@@ -122,6 +127,7 @@ func bindScenarioFlags(flags *pflag.FlagSet, scenario *bench.Scenario) {
 	flags.DurationVar(&scenario.Deadline, "deadline", scenario.Deadline, "cancel the proposals after this time, and report what was measured")
 	flags.DurationVar(&scenario.ServerKillDelay, "kill-server", scenario.ServerKillDelay, "kill the leading server this long after the first submission")
 	flags.DurationVar(&scenario.FailoverDelay, "failover", scenario.FailoverDelay, "kill the primary and promote a standby this long after the first submission")
+	flags.DurationVar(&scenario.PartitionDelay, "partition", scenario.PartitionDelay, "cut off the leading server and a standby for 10 s, this long after the first submission")
 }
 
 // overrideScenario applies the flags that the user set.

@@ -30,7 +30,7 @@ const (
 	reportOffset        = 2500 * time.Millisecond
 	backgroundInterval  = 10 * time.Second
 	trafficSessionCount = 16
-	backgroundTablesSQL = `CREATE TABLE corpus_migrated (id int PRIMARY KEY); CREATE TABLE corpus_slow_writes (id serial PRIMARY KEY)`
+	backgroundTablesSQL = `CREATE TABLE IF NOT EXISTS corpus_migrated (id int PRIMARY KEY); CREATE TABLE IF NOT EXISTS corpus_slow_writes (id serial PRIMARY KEY)`
 	backgroundDDLSQL    = `ALTER TABLE corpus_migrated ADD value int; ALTER TABLE corpus_migrated DROP value`
 	backgroundWriteSQL  = `INSERT INTO corpus_slow_writes DEFAULT VALUES; SELECT pg_sleep(1)`
 	maxTrafficDuration  = 24 * time.Hour

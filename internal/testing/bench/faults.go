@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/dev/devcluster"
 )
+
+const partitionDuration = 10 * time.Second
 
 // Event is a fault that the run injected, or a change of role that it observed.
 type Event struct {
@@ -45,6 +48,7 @@ func (r *runner) injectFaults(ctx context.Context, report *Report) {
 	}{
 		{"leader killed", r.scenario.ServerKillDelay, r.restartLeader},
 		{"primary killed", r.scenario.FailoverDelay, r.failOver},
+		{"network partitioned", r.scenario.PartitionDelay, r.partitionNetwork},
 	} {
 		if fault.delay == 0 {
 			continue
@@ -84,6 +88,28 @@ func (r *runner) failOver(ctx context.Context) error {
 		return err
 	}
 	return r.target.Cluster.Rejoin(ctx, killed)
+}
+
+// partitionNetwork separates the leading server and a standby from all other processes for partitionDuration.
+func (r *runner) partitionNetwork(ctx context.Context) error {
+	cluster := r.target.Cluster
+	leader, err := cluster.WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	primary, err := cluster.FindPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	names := []string{leader.Name}
+	if index := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Process) bool { return node.Name != primary.Name }); index >= 0 {
+		names = append(names, cluster.Nodes[index].Name)
+	}
+	if err := cluster.Isolate(names...); err != nil {
+		return err
+	}
+	defer cluster.Heal()
+	return clock.Sleep(ctx, partitionDuration)
 }
 
 // killPrimaryAndPromote leaves the killed node down.

@@ -22,7 +22,7 @@ const (
 )
 
 func (r *runner) hasFaults() bool {
-	return r.ExpectsFaults || r.scenario.ServerKillDelay+r.scenario.FailoverDelay > 0
+	return r.ExpectsFaults || r.scenario.injectsFaults()
 }
 
 // countRounds returns 1 for a run with a schedule, which quiet periods would interrupt.
@@ -51,6 +51,9 @@ func (r *runner) measureProposals(ctx context.Context, report *Report, loadOptio
 		return nil, err
 	}
 	defer load.Stop()
+	if r.scenario.RunsReports {
+		defer r.startReports(ctx, report)()
+	}
 	monitor := startMonitor(ctx, r.target.AdminURL, r.scenario.RunsVacuum)
 	defer monitor.stop()
 

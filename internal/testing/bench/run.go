@@ -95,8 +95,8 @@ func Run(ctx context.Context, target Target, scenario Scenario, options Options)
 	if !options.SkipsChecker && !scenario.MeasuresOverhead && target.EffectsPath == "" {
 		return nil, errors.New("the checker needs the receivers' log: set PGLAND_DEV_EFFECTS or pass --no-checker")
 	}
-	if scenario.ServerKillDelay+scenario.FailoverDelay > 0 && target.Cluster == nil {
-		return nil, errors.New("--kill-server and --failover need a cluster that the benchmark starts: use --expect-faults and another tool")
+	if scenario.injectsFaults() && target.Cluster == nil {
+		return nil, errors.New("--kill-server, --failover and --partition need a cluster that the benchmark starts: use --expect-faults and another tool")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &runner{Options: options, target: target, scenario: scenario, runID: strconv.FormatInt(time.Now().UnixMilli(), 36)}
@@ -131,6 +131,11 @@ func (r *runner) prepareDatabase(ctx context.Context) (err error) {
 		return err
 	}
 	r.scenario.AccountCount = r.layout.AccountCount
+	if r.scenario.RunsReports {
+		if _, err := queryText(ctx, r.target.AppURL, "SELECT ''", backgroundTablesSQL); err != nil {
+			return fmt.Errorf("create the table for the reference load's DDL: %w", err)
+		}
+	}
 	if !r.SkipsChecker {
 		if err := checker.CreateProbeTables(ctx, r.target.AdminURL); err != nil {
 			return fmt.Errorf("create the checker's tables: %w", err)
@@ -183,6 +188,10 @@ func (r *runner) calibrateRate(ctx context.Context) error {
 
 func (r *runner) runPhases(ctx context.Context, report *Report) error {
 	batches, err := r.scenario.generateBatches(r.layout, r.runID)
+	if err != nil {
+		return err
+	}
+	batches, err = r.scenario.insertExtraProposals(r.layout, r.runID, batches)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type Scenario struct {
 	// Kinds restricts the generator. Empty means every small and medium kind.
 	Kinds        []string `json:"kinds,omitempty"`
 	SkippedKinds []string `json:"skipped_kinds,omitempty"`
+	// ExtraKinds adds one proposal of each kind. They are spread over the first half of the run.
+	ExtraKinds []string `json:"extra_kinds,omitempty"`
 	// LargeRowCount is workload.GeneratorOptions.LargeRowCount.
 	LargeRowCount int64 `json:"large_row_count,omitempty"`
 	// SearchCost is workload.GeneratorOptions.SearchCost.
@@ -69,7 +71,12 @@ type Scenario struct {
 	// first submission at which the leading server and then the primary are killed.
 	ServerKillDelay time.Duration `json:"server_kill_ns"`
 	FailoverDelay   time.Duration `json:"failover_ns"`
+	// PartitionDelay, unless it is 0, is the time at which the leading server and a standby are
+	// cut off for partitionDuration. It needs devcluster.Options.Partitionable.
+	PartitionDelay time.Duration `json:"partition_ns"`
 
+	// RunsReports adds the reference load's reports on every node, and its DDL.
+	RunsReports bool `json:"reports"`
 	// RunsVacuum keeps a vacuum running on accounts and on ledger.
 	RunsVacuum bool `json:"vacuum"`
 	// ComparesRetries adds the seal-and-retry and SERIALIZABLE baselines.
@@ -198,6 +205,8 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("the duration %s, the deadline %s and the delays of faults %s and %s must not be negative", s.Duration, s.Deadline, s.ServerKillDelay, s.FailoverDelay)
 	case s.FailoverDelay > 0 && s.FailoverDelay < s.ServerKillDelay:
 		return fmt.Errorf("the failover at %s must not precede the server's kill at %s", s.FailoverDelay, s.ServerKillDelay)
+	case s.PartitionDelay != 0 && s.PartitionDelay < max(s.ServerKillDelay, s.FailoverDelay):
+		return fmt.Errorf("the partition at %s must not precede the server's kill at %s or the failover at %s", s.PartitionDelay, s.ServerKillDelay, s.FailoverDelay)
 	case s.SubmitterCount < 1:
 		return fmt.Errorf("the submitter count %d must be positive", s.SubmitterCount)
 	}
@@ -223,6 +232,24 @@ func (s *Scenario) generateBatches(layout workload.Layout, runID string) ([][]wo
 		}
 	}
 	return batches, nil
+}
+
+// insertExtraProposals returns batches with one proposal of each of ExtraKinds.
+func (s *Scenario) insertExtraProposals(layout workload.Layout, runID string, batches [][]workload.Proposal) ([][]workload.Proposal, error) {
+	for index, kind := range s.ExtraKinds {
+		generator, err := workload.NewGenerator(layout, workload.GeneratorOptions{
+			Seed: s.Seed, RunID: fmt.Sprintf("%sx%d", runID, index), Kinds: []string{kind}, LargeRowCount: s.LargeRowCount, SearchCost: s.SearchCost,
+		})
+		if err != nil {
+			return nil, err
+		}
+		batches = slices.Insert(batches, len(batches)*index/(2*len(s.ExtraKinds)), generator.GenerateNext())
+	}
+	return batches, nil
+}
+
+func (s *Scenario) injectsFaults() bool {
+	return s.ServerKillDelay+s.FailoverDelay+s.PartitionDelay > 0
 }
 
 func (s *Scenario) getWarmupDuration() time.Duration { return s.QuietDuration / 4 }
