@@ -29,7 +29,7 @@ func (r *ScorecardReport) FormatText() string {
 	fmt.Fprintf(&text, "Scorecard: seed %d, %d CPUs, PostgreSQL %s, %.0f s\n", r.Scorecard.Seed, r.CPUCount, version, r.Seconds)
 	fmt.Fprintf(&text, "Load: %.0f writes/s, %.0f on the hot row (reference: %d, %d).\n", r.Rate, r.HotRowRate, workload.ReferenceRate, workload.ReferenceHotRowRate)
 	if r.Rate != r.Scorecard.Rate {
-		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s, so the rate was lowered.\n", r.Scorecard.Rate)
+		fmt.Fprintf(&text, "PostgreSQL alone did not sustain %.0f writes/s.\n", r.Scorecard.Rate)
 	}
 	out := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprint(out, "part\tlanded\tfigure\ttarget\twrites/s (hot)\tp99.9 ms (hot)\twait\tP5\n")
@@ -80,7 +80,7 @@ func (r *ScorecardReport) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "FAILED: P5 in %s.\n", strings.Join(violatingNames, ", "))
 	}
 	if err := r.getResultError(); err != nil {
-		fmt.Fprintf(out, "FAILED: %.120q\n", err.Error())
+		fmt.Fprintf(out, "FAILED: %.50q\n", err.Error())
 	} else if len(r.Groups) > 0 {
 		fmt.Fprintf(out, "Verified: verdicts, rows, the hot row, effects and %d commits of customers.\n", r.VerifiedCommitCount)
 	}
