@@ -115,3 +115,51 @@ We have not separated the shares of the triggers, the feed and the branch host, 
 
 Customers only add to its balance, and the load records each amount. Most proposals add a constant, or write the amount to the ledger. The two kinds that replace the balance now first insert the difference
 into `audit_log`, so a customer's write between their two statements breaks the sum. Bounds without that statement would not find one lost write, and an overwrite would erase all earlier evidence.
+
+## Why customers fall behind at 56,600
+
+With a5fdc7fd, customers fell to about 30,000 writes/s, sometimes before any proposal. We guessed that the deployment's processes competed for the 32 cores, and planned disjoint CPU sets.
+We sampled `/proc`, the customers' wait events and the disk's counters. Each row is one run, in its period without proposals. Sessions are means, of 102.
+
+| Configuration | Idle cores | Customers' backends, cores | Sessions in `WALWrite` and `SyncRep` | In `transactionid` | Writes/s | p99.9 in ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| pgland not installed | 18 | 8.1 | 18 | Under 2 | 56,500 | 13 |
+| pgland | 10 | 11.6 | 32 | 6 | 56,500 | 25 |
+| pgland, 47 s of steal time | 11 | 11.9 | 35 | 14 | 54,500 | 457 |
+| Primary on 20 cores, all else on 12 | 12 | 11.0 | 32 | 22 | 47,700 | 1,394 |
+| The same, with the branch host on 4 of the 12 | 12 | 11.5 | 29 | 24 | 44,500 | 1,056 |
+| All WAL in memory | 11 | 9.7 | About 6 | 1 | 56,600 | 10 |
+
+**The guess was wrong.** Ten cores or more stayed idle, and CPU sets made it worse, so the scorecard does not use them. The collapse is a lock convoy. The busiest Zipf account gets 1% of the writes, and each holds its
+row lock through a synchronous commit. When commits slow down, about 60 sessions wait in `transactionid` and `tuple`. In a profile, `heap_hot_search_buffer` then had 371 to 454 samples instead of 277, and
+`GetMultiXactIdMembers` 125 to 148 instead of 39. No such run recovered before its end.
+
+| Contribution | Measurement |
+| --- | --- |
+| The page store | 1.9 to 2.3 cores for 15 MB/s of WAL, without proposals. It was pgland's largest cost. Paced writeback lowered it to 0.3. |
+| Other idle costs, in cores | Decoding 0.7, pgland's backends 0.3, servers 0.4, the rest of the branch host 1.1 |
+| The gate's triggers | Disarmed, the primary used 10.5 to 11.7 cores, and armed 11.2 and 12.2. That is within the noise. |
+| One disk for three nodes | 3,500 to 5,000 flushes/s in all. With `--standby-wal-dir /dev/shm` and no pgland, sessions in `SyncRep` fell from 10 to 5. Steal time spoiled the same comparison with pgland. |
+| Rehearsals on the same machine | A burst that only rehearsed raised customers' p99.9 from 11 and 12 ms to 126 and 157. |
+| Steal time | Every run with more than 90 s of it collapsed. Some with under 10 s did too. |
+
+A short stall alone does not start the convoy. Without pgland, customers recovered within two seconds from an exclusive lock on `accounts` of 30 ms, and of 300 ms. With pgland, they recovered from 30 ms.
+We have not measured how much remains when the branch host and the standbys have their own machines. That is the next experiment.
+
+## Comparison with a5fdc7fd
+
+The versions alternated, with the commands in [the manual](../docs/benchmarks.md#figures). Times are in ms unless stated.
+
+| Rate | Figure | a5fdc7fd | fa63575d |
+| --- | --- | --- | --- |
+| 40,000 | Steal time, in CPU seconds | 49, 9, 36 | 10, 30, 3 |
+| | `single`, p50 / p99 | 84 / 168, 63 / 653, 70 / 239 | 45 / 80, 39 / 88, 45 / 385 |
+| | Time to a branch, p50 | 505, 364, 424 | 355, 343, 347 |
+| | `hot-row`, p50 / p99 | 46 / 378, 44 / 125, 67 / 197 | 37 / 127, 56 / 297, 37 / 119 |
+| | `burst`, in s | 5.5, 4.6, 6.9 | 5.3, 5.8, 4.5 |
+| | Customers' p99.9 (hot row) in `credit` | 45 (56), 14 (24), 21 (18) | 59 (**84**), 41 (48), 26 (33) |
+| 56,600 | Steal time, in CPU seconds | 17, 15 | 95, 7 |
+| | Customers' p99.9 without proposals | 45, 248 | 357, 9 |
+| | In `burst` | **759**, **1,859** | **11,469**, 36 |
+
+Only the median of `single` improved by clearly more than the runs' range. Customers may pay more during `credit`, which neither version landed within 10 s.
