@@ -82,7 +82,7 @@ real users would not meet. The ledger scan was left out, because each execution 
 
 Three updates by customers failed with XX000, `new multixact has more than one updating member`. In one case a landing
 was terminated in the same millisecond. The cause is a race in PostgreSQL with an updater that
-rolls back ([guarantees](../docs/guarantees.md)). No customer had that error in the later runs at this size.
+rolls back ([guarantees](../docs/design/guarantees.md)). No customer had that error in the later runs at this size.
 
 The checker validated 32 million customers' writes and 1,188 landings in 17 minutes. P1 to P4 held. P5 had 2,786 violations,
 which include the customers' errors. I attribute the long waits to the stalled storage, but did not trace them one by one.
@@ -239,8 +239,8 @@ In an earlier run, SERIALIZABLE committed 94 of 407 within three attempts, and 3
 | --- | --- | --- |
 | Hot row: all land, p99 at most 250 ms | `run hot-row` | Met |
 | A burst of 50 ends in 10 s | `run burst` | Met at 42,000/s. **Missed** in five runs of six at 60,000/s, with bursts of 26 to over 70 s ([causes](landing-latency.md)). |
-| 99.9% of small and medium proposals land | `run vacuum`, `run day` | Met on 250 MB. **Missed** on [50 GB](../docs/benchmarks.md#50-gb): 99.6% without faults. |
-| Large proposals land | `run large` | 6 of 6 at 6,000/s on 8 cores. See [large-changes.md](../docs/large-changes.md). |
+| 99.9% of small and medium proposals land | `run vacuum`, `run day` | Met on 250 MB. **Missed** on [50 GB](../docs/design/benchmarks.md#50-gb): 99.6% without faults. |
+| Large proposals land | `run large` | 6 of 6 at 6,000/s on 8 cores. See [large-changes.md](../docs/design/large-changes.md). |
 | Small: p99 at most twice the bare time | `run mixed --submitters 1` | **Missed**: 3.6 times. [The floor](landing-latency.md) is the bare time plus five messages. |
 | Medium: twice the bare time plus 100 ms | The same | **Missed**: 331 ms against 304 |
 | Small: submit to verdict in 1 s | The same | **Missed**: 1.1 s, nearly all of it for the branch |
@@ -248,7 +248,7 @@ In an earlier run, SERIALIZABLE committed 94 of 407 within three attempts, and 3
 | Customers meanwhile | The same | Throughput 99.8%, and no deadlock or cancellation. p99.9 **missed**: 790 ms more, against a limit of 50. With one submitter it is 22 ms more. |
 | Verdict to effect in 100 ms | The same | **Missed**: 18 / 111. In `vacuum` it is 12 / 65. |
 | Idle cost of 5% | `run idle-overhead --rate 42000 --quiet 8s` | **Missed**: 15.9% of 161 µs a write, and 16 µs for decoding ([designs tried](commit-gate.md)) |
-| Change feed, a backlog of effects, a million past proposals | Go benchmarks | See [replication](../docs/replication.md#capacity), [effects](../docs/effects.md#scheduling) and [history](../docs/maintenance.md#history). |
+| Change feed, a backlog of effects, a million past proposals | Go benchmarks | See [replication](../docs/design/replication.md#capacity), [effects](../docs/design/outbox.md#scheduling) and [history](../docs/operations/maintenance.md#history). |
 
 ### Against the baseline
 

@@ -12,7 +12,7 @@ code and true documentation.
 | Check | How | Result at 09cae31 |
 | --- | --- | --- |
 | Reading | All of `api`, `approval`, `auth`, `changefeed`, `config`, `doctor`, `mcp`, `outbox`, `server`, `web`, `client` and `model`, and the manual. Of the other packages, the list of function names. | See the findings. |
-| Imports | `go list` against the table in `docs/architecture.md` | No import pointed upwards, except to the utilities under `config`. Nine packages were missing. |
+| Imports | `go list` against the table in `docs/design/architecture.md` | No import pointed upwards, except to the utilities under `config`. Nine packages were missing. |
 | Duplicates | Runs of six equal or equally shaped lines | 300 pairs, of which 42 remained without import blocks and declarations. Five of those were textually equal. |
 | Dead code | `deadcode`, and a type-checked search for declarations and fields that nothing reads | `deadcode -test` found nothing. The search found the items below. |
 | Tests that assert nothing | The 41 of 465 tests without a direct assertion other than `require.NoError` | None: each asserts through a helper, or success is its claim. |
@@ -63,7 +63,7 @@ primary was a 500, which clients do not retry. It is now a 503.
 - `Footprint.IsTimeDependent` and `Index.GetStatistics` are read only by tests.
 - The test for unused declarations compares names, and the one for settings searches the source for the
   word. Both miss a name that is also used for something else. Defaults are compared only for
-  `docs/configuration.md` and the packaged files.
+  `docs/reference/configuration.md` and the packaged files.
 - `internal/branch`, `footprint`, `seal` and `recording` were not read line by line.
 
 ## Later changes

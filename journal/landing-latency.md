@@ -52,7 +52,7 @@ proposal's `lastval()`.
 | The feed's marker is written by a session that waits in the database for the gate to close | One of an `optimistic` fence's two round trips. At 5 ms, half of those fences had failed. |
 | Fast landings pass a slow attempt that has not failed | Waits of the length of a medium landing |
 
-These were not timed one by one from end to end. docs/benchmarks.md compares all of them with the baseline.
+These were not timed one by one from end to end. docs/design/benchmarks.md compares all of them with the baseline.
 
 ## Not built
 

@@ -44,7 +44,7 @@ part would compare it with a rehearsal that nobody has seen. The overwrite rule 
 
 ## Ten million rows
 
-docs/series.md has the command and the figures of the first run, which used a build from before the first commit of this feature. The commit log had each
+docs/guides/series.md has the command and the figures of the first run, which used a build from before the first commit of this feature. The commit log had each
 key once, and a final query found `points = 1` and a reconciled balance in every row. Its checker report was not clean, because I started it
 before a small run of the same command had finished:
 

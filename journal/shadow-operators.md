@@ -40,7 +40,7 @@ The backfill's figure shows that the machine's load explains much of that loss, 
 
 ## Rehearsal time
 
-A rehearsal takes 1.7 to 7 times as long as the plain statement ([figures](../docs/large-changes.md#figures)). For the change with four sums, the statement with its capture is half of the database's time, reading the captured rows more than a quarter, and the comparison a sixth, which six sessions share. Reading all partitions' images in one pass, and listing fewer keys, cut the update of 100 partitions from 78 s for 1 million rows to 33 s a million for 10 million. Partitions and cascades still use the row trigger, at 9 µs a row.
+A rehearsal takes 1.7 to 7 times as long as the plain statement ([figures](../docs/design/large-changes.md#figures)). For the change with four sums, the statement with its capture is half of the database's time, reading the captured rows more than a quarter, and the comparison a sixth, which six sessions share. Reading all partitions' images in one pass, and listing fewer keys, cut the update of 100 partitions from 78 s for 1 million rows to 33 s a million for 10 million. Partitions and cascades still use the row trigger, at 9 µs a row.
 
 ## Resuming
 

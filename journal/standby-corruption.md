@@ -79,7 +79,7 @@ script had hidden the version there, so those runs used API version 3 and say no
 ## Decision
 
 pgland cannot repair a node that PostgreSQL believes to be intact. The requirements are in
-[guarantees.md](../docs/guarantees.md). The development cluster uses the script, no `pg_rewind`, and
+[guarantees.md](../docs/design/guarantees.md). The development cluster uses the script, no `pg_rewind`, and
 API version 2 where needed. The checker ends each run with `amcheck` on every node, and compares their
 rows.
 

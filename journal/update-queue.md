@@ -1,7 +1,7 @@
 # Queuing the updates of procedural code
 
 A loop, a function or a trigger locks a busy row in its first iteration and holds it to the commit. That was the second
-largest cause of misses in the [corpus](corpus.md). [docs/procedural-code.md](../docs/procedural-code.md) describes the result.
+largest cause of misses in the [corpus](corpus.md). [docs/design/procedural-code.md](../docs/design/procedural-code.md) describes the result.
 
 ## Options
 

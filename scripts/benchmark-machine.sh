@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Sets up one machine of a benchmark cluster. docs/benchmarks.md has the procedure.
+# Sets up one machine of a benchmark cluster. docs/design/benchmarks.md has the procedure.
 # Run it as root after `make build`, on a private network: nothing is encrypted.
 set -euo pipefail
 

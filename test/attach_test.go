@@ -108,7 +108,7 @@ func findMatches(t *testing.T, path, pattern string) (groups []string) {
 
 func findCodeBlocks(t *testing.T, language string) []string {
 	t.Helper()
-	return findMatches(t, "docs/operations.md", "(?s)```"+language+"\n(.*?)```")
+	return findMatches(t, "docs/operations/attaching.md", "(?s)```"+language+"\n(.*?)```")
 }
 
 func reserveAddress(t *testing.T) string {
@@ -139,7 +139,7 @@ func getResponseBody(client *http.Client, url string) (body string, isOK bool) {
 }
 
 // The pg_hba.conf line, the role, both configuration files and the proposal are
-// read from docs/operations.md, with only names and paths replaced.
+// read from docs/operations/attaching.md, with only names and paths replaced.
 func TestAttachToAnExistingClusterAsDocumented(t *testing.T) {
 	t.Parallel()
 	deliveredKeys := make(chan string, 10)
@@ -188,12 +188,12 @@ func TestAttachToAnExistingClusterAsDocumented(t *testing.T) {
 	for name, content := range map[string]string{
 		"ca.crt": certificate, "server.crt": certificate, "server.key": key, "branch-host.crt": certificate, "branch-host.key": key,
 		"branch-host.toml": replacer.Replace(findCodeBlocks(t, "toml")[0]), "server.toml": replacer.Replace(findCodeBlocks(t, "toml")[1]),
-		"credit.sql": findMatches(t, "docs/operations.md", `(?s)<<'SQL'\n(.*?)\nSQL`)[0],
+		"credit.sql": findMatches(t, "docs/operations/attaching.md", `(?s)<<'SQL'\n(.*?)\nSQL`)[0],
 	} {
 		o.writeFile(name, content)
 	}
 	adminEnvironment := []string{
-		replacer.Replace("DATABASE_URL=" + findMatches(t, "docs/operations.md", `DATABASE_URL='(.*)'`)[0]),
+		replacer.Replace("DATABASE_URL=" + findMatches(t, "docs/operations/attaching.md", `DATABASE_URL='(.*)'`)[0]),
 		"PGPASSWORD=" + cluster.Primary.Instance.Password,
 	}
 	o.environment = adminEnvironment

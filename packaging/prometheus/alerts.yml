@@ -1,5 +1,5 @@
 # Prometheus rules for one pgland installation. They expect the scrape jobs
-# pgland-server and pgland-branch-host. docs/monitoring.md says what to do about each alert.
+# pgland-server and pgland-branch-host. docs/operations/monitoring.md says what to do about each alert.
 groups:
   - name: pgland
     rules:

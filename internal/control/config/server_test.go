@@ -25,7 +25,7 @@ func loadContent(t *testing.T, content string) (config.Server, error) {
 // readDocumentedExample returns the first TOML block after a heading of the manual.
 func readDocumentedExample(t *testing.T, heading string) string {
 	t.Helper()
-	manual, err := os.ReadFile("../../../docs/configuration.md")
+	manual, err := os.ReadFile("../../../docs/reference/configuration.md")
 	require.NoError(t, err)
 	_, section, isFound := strings.Cut(string(manual), "## "+heading)
 	require.True(t, isFound)
@@ -45,7 +45,7 @@ func TestManualListsEveryKeyWithItsDefault(t *testing.T) {
 	require.NoError(t, err)
 	for line := range strings.Lines(string(encoded)) {
 		if key, _, isKey := strings.Cut(line, " = "); isKey {
-			assert.Contains(t, example, "\n"+key+" = ", "docs/configuration.md lacks a key")
+			assert.Contains(t, example, "\n"+key+" = ", "docs/reference/configuration.md lacks a key")
 		}
 	}
 }

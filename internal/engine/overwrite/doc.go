@@ -1,5 +1,5 @@
 // Package overwrite refuses a landing that would replace or delete a value which
-// someone else has written since the first rehearsal. docs/overwrite-rule.md states the rule.
+// someone else has written since the first rehearsal. docs/guides/overwrite-rule.md states the rule.
 //
 // A [Recorder] reduces the writes of an execution to one net change for each row. In a
 // rehearsal it turns those into a [Baseline]. In a landing it compares them with that baseline.

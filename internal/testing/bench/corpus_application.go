@@ -36,7 +36,7 @@ const (
 	maxTrafficDuration  = 24 * time.Hour
 )
 
-// Application is one directory of a corpus. docs/benchmarks.md describes its files.
+// Application is one directory of a corpus. docs/design/benchmarks.md describes its files.
 type Application struct {
 	Directory string
 	// Proposals are in the order in which they run.

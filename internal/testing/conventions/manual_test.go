@@ -69,11 +69,12 @@ func TestNamedPathsExist(t *testing.T) {
 	}
 }
 
-func TestReadmeLinksToEveryPage(t *testing.T) {
+func TestIndexLinksToEveryPage(t *testing.T) {
 	t.Parallel()
 	pages := readFiles(t, manualRoots, ".md")
 	for page := range pages {
-		assert.True(t, page == "README.md" || strings.Contains(pages["README.md"], "("+page+")"), "README.md has no link to %s", page)
+		isLinked := strings.Contains(pages["docs/README.md"], "("+strings.TrimPrefix(page, "docs/")+")")
+		assert.True(t, isLinked || path.Base(page) == "README.md", "docs/README.md has no link to %s", page)
 	}
 }
 
@@ -118,7 +119,7 @@ func TestDocumentedFlagsAndNamesAreInTheSource(t *testing.T) {
 
 func TestEveryMetricIsDocumented(t *testing.T) {
 	t.Parallel()
-	const page = "docs/monitoring.md"
+	const page = "docs/operations/monitoring.md"
 	documented := metricPattern.FindAllString(readFiles(t, []string{page})[page], -1)
 	for filePath, content := range readFiles(t, sourceDirectories, ".go") {
 		if path.Base(filePath) == "metrics.go" {

@@ -35,10 +35,10 @@ func parseGoFiles(t *testing.T) map[string]*ast.File {
 	return files
 }
 
-// readPackageOrder returns the packages in the table of docs/architecture.md.
+// readPackageOrder returns the packages in the table of docs/design/architecture.md.
 func readPackageOrder(t *testing.T) (names []string) {
 	t.Helper()
-	const page = "docs/architecture.md"
+	const page = "docs/design/architecture.md"
 	_, section, _ := strings.Cut(readFiles(t, []string{page})[page], "\n## Packages\n")
 	for line := range strings.Lines(section) {
 		if cells := strings.Split(line, "|"); len(cells) > 2 {
@@ -71,18 +71,18 @@ func TestImportsFollowTheDocumentedOrder(t *testing.T) {
 			continue
 		}
 		index := findPackageIndex(order, directory)
-		if !assert.GreaterOrEqual(t, index, 0, "docs/architecture.md does not list %s", directory) {
+		if !assert.GreaterOrEqual(t, index, 0, "docs/design/architecture.md does not list %s", directory) {
 			continue
 		}
 		unusedNames = slices.DeleteFunc(unusedNames, func(name string) bool { return name == order[index] })
 		for _, spec := range file.Imports {
 			importPath, _ := strconv.Unquote(spec.Path.Value)
 			if imported, isOwn := strings.CutPrefix(importPath, modulePath); isOwn && findPackageIndex(order, imported) < index {
-				t.Errorf("%s imports %s, which docs/architecture.md does not list after %s", filePath, imported, order[index])
+				t.Errorf("%s imports %s, which docs/design/architecture.md does not list after %s", filePath, imported, order[index])
 			}
 		}
 	}
-	assert.Empty(t, unusedNames, "docs/architecture.md lists packages that do not exist")
+	assert.Empty(t, unusedNames, "docs/design/architecture.md lists packages that do not exist")
 }
 
 // The linter finds only unexported declarations that are unused. This test compares

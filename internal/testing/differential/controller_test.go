@@ -187,7 +187,7 @@ func (i *interleaving) commitOpen() {
 		i.database.endTransaction(record)
 	}
 	code := sqlstate.GetCode(record.err)
-	// docs/large-changes.md allows this error for a snapshot that is older than the mirror or the swap.
+	// docs/design/large-changes.md allows this error for a snapshot that is older than the mirror or the swap.
 	hasOldSnapshot := code == pgerrcode.SerializationFailure && i.strategy == model.StrategyShadow && record.StaysOpen && record.Isolation != ""
 	if code != pgerrcode.LockNotAvailable && !hasOldSnapshot {
 		i.records = append(i.records, record)

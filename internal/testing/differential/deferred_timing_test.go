@@ -19,7 +19,7 @@ const (
 		SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_stat_xact_user_tables WHERE relid IN (SELECT tgrelid FROM pg_trigger WHERE tgdeferrable)`
 )
 
-// hasUnknownTriggerTiming reports whether docs/proposals.md lets pgland refuse current: it has a SET CONSTRAINTS other
+// hasUnknownTriggerTiming reports whether docs/reference/proposals.md lets pgland refuse current: it has a SET CONSTRAINTS other
 // than ALL DEFERRED, and a trigger that is pending after its last statement writes a table with a deferrable trigger.
 // Until the first such write, SET CONSTRAINTS ALL IMMEDIATE fires the same events as COMMIT.
 func (r *reference) hasUnknownTriggerTiming(current grammartest.Case) bool {
