@@ -15,6 +15,8 @@ type comparison struct {
 	// untracked has the violations of the other rows.
 	untracked  violationSummary
 	duplicates map[duplicateKey]duplicateRows
+	// summary is the last result of summarizeViolations, or nil if that is outdated.
+	summary violationSummary
 }
 
 // duplicateRows describes the changed rows that are equal, in a table without a key.
@@ -35,7 +37,7 @@ func newComparison() comparison {
 func (c *comparison) clone() comparison {
 	return comparison{
 		uncomparedIndexes: maps.Clone(c.uncomparedIndexes), violations: maps.Clone(c.violations),
-		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates),
+		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates), summary: c.summary,
 	}
 }
 
@@ -65,13 +67,17 @@ func (r *Recorder) CompareRows() error {
 		if err != nil {
 			return err
 		}
-		delete(r.comparison.violations, changeIndex)
 		found := r.findViolation(change)
+		if found != nil || r.comparison.violations[changeIndex] != nil {
+			r.comparison.summary = nil
+		}
+		delete(r.comparison.violations, changeIndex)
 		if found != nil {
 			r.comparison.violations[changeIndex] = found
 		}
 	}
 	r.comparison.uncomparedIndexes = map[int]bool{}
+	r.summarizeViolations() // A fence that did this for many rows would time out, and hide the refusal.
 	return nil
 }
 

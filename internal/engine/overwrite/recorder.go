@@ -247,6 +247,7 @@ func (r *Recorder) recordUntrackedWrite(write Write, hasUnknownOrigin bool) erro
 		r.builder.addChange(change, r.clock, r.rule.Limits)
 	} else {
 		r.comparison.untracked.addViolation(r.findViolation(change))
+		r.comparison.summary = nil
 	}
 	return nil
 }

@@ -60,11 +60,16 @@ func (s violationSummary) addViolation(found *violation) {
 	s[found.table.QualifiedName] = summary
 }
 
+// summarizeViolations returns a map that the caller must not change.
 func (r *Recorder) summarizeViolations() violationSummary {
+	if len(r.comparison.summary) > 0 {
+		return r.comparison.summary
+	}
 	summary := maps.Clone(r.comparison.untracked)
 	for _, found := range r.comparison.violations {
 		summary.addViolation(found)
 	}
+	r.comparison.summary = summary
 	return summary
 }
 
