@@ -78,6 +78,7 @@ Each file records one design decision: the problem, every option with its measur
 - [shadow-staging](shadow-staging.md): Staging and repair
 - [shadow-swap](shadow-swap.md): The swap, and snapshots that are older than it
 - [small-landing-latency](small-landing-latency.md): The time from `land` to the verdict of a small proposal
+- [soak](soak.md): The soak on 50 GB
 - [source-review](source-review.md): A review against the sources
 - [standby-corruption](standby-corruption.md): The corrupt standbys: Patroni's crash recovery
 - [swap-beside-publications](swap-beside-publications.md): Conveying a swap to logical replication
