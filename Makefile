@@ -1,4 +1,4 @@
-# docs/development.md describes these targets.
+# docs/design/development.md describes these targets.
 
 PACKAGES ?= ./...
 TEST_FLAGS ?=

@@ -248,7 +248,7 @@ In an earlier run, SERIALIZABLE committed 94 of 407 within three attempts, and 3
 | Customers meanwhile | The same | Throughput 99.8%, and no deadlock or cancellation. p99.9 **missed**: 790 ms more, against a limit of 50. With one submitter it is 22 ms more. |
 | Verdict to effect in 100 ms | The same | **Missed**: 18 / 111. In `vacuum` it is 12 / 65. |
 | Idle cost of 5% | `run idle-overhead --rate 42000 --quiet 8s` | **Missed**: 15.9% of 161 µs a write, and 16 µs for decoding ([designs tried](commit-gate.md)) |
-| Change feed, a backlog of effects, a million past proposals | Go benchmarks | See [replication](../docs/design/replication.md#capacity), [effects](../docs/design/outbox.md#scheduling) and [history](../docs/operations/maintenance.md#history). |
+| Change feed, a backlog of effects, a million past proposals | Go benchmarks | See [replication](../docs/design/replication.md#capacity), [effects](../docs/design/outbox.md#scheduling) and [history](../docs/design/recovery.md#history). |
 
 ### Against the baseline
 

@@ -29,7 +29,7 @@ type Kind struct {
 // Kinds has every kind, in the order of registration.
 var Kinds []Kind
 
-// The registry. docs/guides/review.md lists the same kinds.
+// The registry. docs/reference/declarations.md lists the same kinds.
 var (
 	Overwrite            = registerKind("overwrite", objectColumn, "Proposals may overwrite customers' writes to it.")
 	AuditTable           = registerKind("audit-table", objectTable, "An undo leaves its rows.")

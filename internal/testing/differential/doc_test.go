@@ -15,5 +15,5 @@
 //     orders. If its own result changes, the case is ambiguous and proves nothing.
 //     Otherwise the scenario is reduced and printed.
 //
-// docs/development.md has the commands.
+// docs/design/development.md has the commands.
 package differential

@@ -161,6 +161,12 @@ func (f *Fixture) verifyCase(plan Plan, seed uint64) string {
 	f.Commit(drawn.formatReset())
 	current := Case{Seed: seed, Table: drawn.table, Source: drawn.formatSource(), OldestRunningXID: f.AssignXID()}
 	description := fmt.Sprintf("seed %d:\n%s\nafter %s", seed, current.Source, drawn.customerSQL)
+	isFinished := false
+	defer func() {
+		if !isFinished {
+			f.t.Log(description)
+		}
+	}()
 	rehearsedHistory := drawn.recordHistory(f.t, f.Customer)
 	rehearsed := f.Rehearse(current.Source)
 	var lostWrite string
@@ -171,6 +177,7 @@ func (f *Fixture) verifyCase(plan Plan, seed uint64) string {
 		expected = f.Execute(f.BindLanding(rehearsed, rehearsed.Evidence.Baseline, current.OldestRunningXID), 0).CheckOverwrites()
 	}
 	err := plan.Land(current)
+	isFinished = true
 	if errors.Is(err, ErrNotApplicable) {
 		return resultSkipped
 	}
