@@ -3,13 +3,13 @@ package landing
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/resultdigest"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
@@ -20,7 +20,7 @@ const effectsName = "the effects"
 // digest has hashes of what one execution did.
 type digest struct {
 	// summary has the counts and the checks' outcomes.
-	summary string
+	summary resultdigest.Digest
 	// relations has the written rows by the name of their root table.
 	relations map[string]*rowHashes
 }
@@ -63,15 +63,15 @@ func computeDigest(ctx context.Context, transaction *execution.Transaction, tabl
 // newDigest omits the rows unless outcome.HasAllRowWrites is true.
 func newDigest(outcome execution.Outcome, tables *catalog.Catalog) (*digest, error) {
 	effects := &rowHashes{columnCount: 3}
-	result := &digest{relations: map[string]*rowHashes{effectsName: effects}, summary: fmt.Sprintf("%d effects", len(outcome.Effects))}
+	result := &digest{relations: map[string]*rowHashes{effectsName: effects}, summary: resultdigest.Digest{}}
 	for _, effect := range outcome.Effects {
 		effects.added = append(effects.added, hashValue(&effect.Destination), hashValue(&effect.IdempotencyKey), hashValue(new(string(effect.Payload))))
 	}
-	for _, table := range outcome.Result.Tables {
-		result.summary += fmt.Sprintf("; %d inserts, %d updates and %d deletes in %s", table.Inserted, table.Updated, table.Deleted, table.Table)
-	}
+	result.summary.AddCounts(outcome.Result.Tables, outcome.Effects)
 	for _, check := range outcome.Result.Checks {
-		result.summary += fmt.Sprintf("; check %s passed: %t", check.Name, check.Passed)
+		if check.Passed {
+			result.summary[resultdigest.Feature{Description: "the outcome of check " + check.Name}]++
+		}
 	}
 	for _, write := range outcome.RowWrites {
 		before, after, err := write.ParseRows()
@@ -119,7 +119,7 @@ type digestColumn struct {
 // column in which they differ has generated values.
 func (d *digest) listDifferingColumns(repeated *digest) map[digestColumn]bool {
 	generated := map[digestColumn]bool{}
-	if d.summary != repeated.summary {
+	if len(d.summary.ListDifferences(repeated.summary)) > 0 {
 		return generated
 	}
 	for name, hashes := range d.relations {
@@ -134,8 +134,9 @@ func (d *digest) listDifferingColumns(repeated *digest) map[digestColumn]bool {
 
 // describeDifference returns "" if actual equals d outside the generated columns.
 func (d *digest) describeDifference(actual *digest, generated map[digestColumn]bool) string {
-	if actual.summary != d.summary {
-		return "its counts or checks differ"
+	differences := d.summary.ListDifferences(actual.summary)
+	if len(differences) > 0 {
+		return differences[0].Description + " differs"
 	}
 	for name, expected := range d.relations {
 		indexes := slices.DeleteFunc(listIndexes(expected.columnCount), func(index int) bool { return generated[digestColumn{name, index}] })

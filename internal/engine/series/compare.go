@@ -5,15 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/engine/resultdigest"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
@@ -70,29 +68,32 @@ func (d *Division) compareParts(ctx context.Context, rehearsed *rehearsal.Rehear
 		return err
 	}
 	actual, _, err := d.computeDigest(ctx, replay.Transaction)
-	if err != nil || maps.Equal(expected, actual) {
-		return err
-	}
-	// What differs between two executions of the file as written is generated.
-	err = replay.Rewind(ctx)
-	if err == nil {
-		batch := &pgx.Batch{}
-		replay.Transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
-		err = replay.Transaction.Send(ctx, batch)
-	}
 	if err != nil {
 		return err
+	}
+	differences, err := resultdigest.ExemptGenerated(expected.ListDifferences(actual), expected, func() (resultdigest.Digest, error) {
+		return d.repeatFile(ctx, rehearsed, replay)
+	})
+	if len(differences) > 0 {
+		return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("executed in parts, it differs in %s", differences[0].Description))
+	}
+	return err
+}
+
+// repeatFile executes the file as written once more.
+func (d *Division) repeatFile(ctx context.Context, rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) (resultdigest.Digest, error) {
+	err := replay.Rewind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	batch := &pgx.Batch{}
+	replay.Transaction.QueueSteps(batch, rehearsed.Program.ListSteps())
+	err = replay.Transaction.Send(ctx, batch)
+	if err != nil {
+		return nil, err
 	}
 	repeated, _, err := d.computeDigest(ctx, replay.Transaction)
-	if err != nil {
-		return err
-	}
-	for _, subject := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(expected)), maps.Keys(actual)))) {
-		if expected[subject] == repeated[subject] && expected[subject] != actual[subject] {
-			return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("executed in parts, it differs in %s", subject))
-		}
-	}
-	return nil
+	return repeated, err
 }
 
 func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, middleKey []string) error {
@@ -200,58 +201,18 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 	return transaction.VerifyChecks()
 }
 
-// digest has sums that do not depend on the order of an execution's writes, by a description of what they cover.
-type digest map[string]uint64
-
-// tableSums has the sums of hashes of one table's added rows, less those of its removed rows.
-type tableSums struct {
-	rows uint64
-	// values and keyedValues are by column. The second hashes each value with its row's key.
-	values      []uint64
-	keyedValues []uint64
-}
-
-func (s *tableSums) addRow(table *catalog.Table, row model.Row, sign uint64) {
-	if row == nil {
-		return
-	}
-	var keyHash uint64
-	var rowHash uint64
-	for _, name := range table.Key {
-		keyHash = combineHash(keyHash, row[name])
-	}
-	for index, column := range table.Columns {
-		value := row[column.Name]
-		rowHash = combineHash(rowHash, value)
-		s.values[index] += sign * combineHash(0, value)
-		s.keyedValues[index] += sign * combineHash(keyHash, value)
-	}
-	s.rows += sign * rowHash
-}
-
-func combineHash(seed uint64, value *string) uint64 {
-	var hash xxhash.Digest
-	hash.ResetWithSeed(seed)
-	if value == nil {
-		return ^hash.Sum64()
-	}
-	_, _ = hash.WriteString(*value) // It never fails.
-	return hash.Sum64()
-}
-
 // computeDigest also returns the key of the middle write to the batch table, or nil.
-func (d *Division) computeDigest(ctx context.Context, transaction *execution.Transaction) (result digest, middleKey []string, err error) {
+func (d *Division) computeDigest(ctx context.Context, transaction *execution.Transaction) (result resultdigest.Digest, middleKey []string, err error) {
 	outcome := transaction.GetOutcome()
 	remainingWriteCount := (execution.CountWrites(outcome.Result.Tables, d.tables.GetRoot(d.table.OID).QualifiedName) + 1) / 2
-	sums := map[*catalog.Table]*tableSums{}
+	sums := map[*catalog.Table]*resultdigest.ColumnSums{}
 	batch := &pgx.Batch{}
 	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
 		root := d.tables.GetTable(write.Table.RootOID)
 		if sums[root] == nil {
-			sums[root] = &tableSums{values: make([]uint64, len(root.Columns)), keyedValues: make([]uint64, len(root.Columns))}
+			sums[root] = resultdigest.NewColumnSums(root)
 		}
-		sums[root].addRow(root, write.After, 1)
-		sums[root].addRow(root, write.Before, ^uint64(0))
+		sums[root].AddWrite(write.Before, write.After)
 		if root.OID == d.table.RootOID {
 			remainingWriteCount--
 			if remainingWriteCount == 0 && write.Before != nil && !write.IsEscaped {
@@ -261,24 +222,11 @@ func (d *Division) computeDigest(ctx context.Context, transaction *execution.Tra
 		return nil
 	})
 	err = transaction.Send(ctx, batch)
-	result = digest{}
-	for table, sum := range sums {
-		result["the rows of "+table.QualifiedName] = sum.rows
-		for index, column := range table.Columns {
-			result["the column "+table.QualifiedName+"."+column.Name] = sum.values[index]
-			result["the column "+table.QualifiedName+"."+column.Name+" of some keys"] = sum.keyedValues[index]
-		}
+	result = resultdigest.Digest{}
+	for _, tableSums := range sums {
+		result.AddColumnSums(tableSums)
 	}
-	for _, table := range outcome.Result.Tables {
-		result["its count of inserts into "+table.Table] = uint64(table.Inserted)
-		result["its count of updates in "+table.Table] = uint64(table.Updated)
-		result["its count of deletes from "+table.Table] = uint64(table.Deleted)
-	}
-	for _, effect := range outcome.Effects {
-		result["the count of effects for "+effect.Destination]++
-		result["the effect keys for "+effect.Destination] += combineHash(0, &effect.IdempotencyKey)
-		result["the effect payloads for "+effect.Destination] += xxhash.Sum64(effect.Payload)
-		result["the effects for "+effect.Destination] += combineHash(xxhash.Sum64(effect.Payload), &effect.IdempotencyKey)
-	}
+	result.AddCounts(outcome.Result.Tables, outcome.Effects)
+	result.AddEffects(outcome.Effects, true)
 	return result, middleKey, err
 }

@@ -6,18 +6,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/engine/resultdigest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -32,20 +31,10 @@ const (
 	minComparisonTimeout = time.Minute
 )
 
-// feature is one aspect of a result, such as a count or the values of some columns.
-type feature struct {
-	description string
-	// mayBeGenerated is true if a generated value can reach the feature.
-	mayBeGenerated bool
-}
-
-// digests has a count, or a sum of hashes, for each feature of a result.
-type digests map[feature]int64
-
 // findings is what the batches of a comparison report, besides the tally.
 type findings struct {
 	mutex   sync.Mutex
-	digests digests
+	digests resultdigest.Digest
 }
 
 // compareWithRehearsal returns a *model.Refusal unless staging gives the result that whole has.
@@ -55,14 +44,14 @@ func (j *job) compareWithRehearsal(
 ) (err error) {
 	timeout := max(minComparisonTimeout, maxSlowdown*execution.SumDurations(rehearsed.Evidence.Durations))
 	open := sync.OnceValue(func() error { return j.openComparison(ctx, connect) })
-	stage := func() (digests, error) {
+	stage := func() (resultdigest.Digest, error) {
 		err := open()
 		if err != nil {
 			return nil, err
 		}
 		return j.computeStagedDigests(ctx, timeout)
 	}
-	var expected digests
+	var expected resultdigest.Digest
 	var rehearsedError error
 	var reading panics.WaitGroup
 	reading.Go(func() { expected, rehearsedError = j.computeRehearsedDigests(ctx, whole, rehearsed) })
@@ -74,26 +63,14 @@ func (j *job) compareWithRehearsal(
 	if err != nil || rehearsedError != nil {
 		return errors.Join(err, rehearsedError)
 	}
-	differences := expected.listDifferences(staged)
-	if slices.ContainsFunc(differences, func(differing feature) bool { return differing.mayBeGenerated }) {
-		repeated, err := stage()
-		if err != nil {
-			return err
-		}
-		differences = slices.DeleteFunc(differences, func(differing feature) bool {
-			return differing.mayBeGenerated && repeated[differing] != staged[differing]
-		})
+	differences, err := resultdigest.ExemptGenerated(expected.ListDifferences(staged), staged, stage)
+	if err != nil {
+		return err
 	}
 	if len(differences) > 0 {
-		return newDeclination("its staged result differs from its rehearsal in %s", differences[0].description)
+		return newDeclination("its staged result differs from its rehearsal in %s", differences[0].Description)
 	}
 	return nil
-}
-
-func (d digests) listDifferences(other digests) []feature {
-	features := addDistinct(slices.Collect(maps.Keys(d)), slices.Collect(maps.Keys(other))...)
-	slices.SortFunc(features, func(a, b feature) int { return strings.Compare(a.description, b.description) })
-	return slices.DeleteFunc(features, func(compared feature) bool { return d[compared] == other[compared] })
 }
 
 func (j *job) openComparison(ctx context.Context, connect func(context.Context) (*execution.Session, error)) error {
@@ -175,9 +152,9 @@ func (j *job) distributeDerivedRows(ctx context.Context, u *unit) error {
 	return nil
 }
 
-func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (digests, error) {
+func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (resultdigest.Digest, error) {
 	j.tally = newTally(j.plan)
-	j.findings = &findings{digests: digests{}}
+	j.findings = &findings{digests: resultdigest.Digest{}}
 	err := j.resetDerivedTables(ctx)
 	if err != nil {
 		return nil, err
@@ -206,7 +183,8 @@ func (j *job) computeStagedDigests(ctx context.Context, timeout time.Duration) (
 	_, effects := j.tally.takeEffects(true)
 	var result model.Result
 	err = j.tally.addTo(&result, j.plan, nil)
-	j.findings.digests.addOutcome(result, effects, j.GeneratesValues)
+	j.findings.digests.AddCounts(result.Tables, effects)
+	j.findings.digests.AddEffects(effects, j.GeneratesValues)
 	return j.findings.digests, err
 }
 
@@ -216,8 +194,8 @@ func (p *plan) comparesOwnRows(t *table) bool {
 	return t != nil && (t.isModified() || (t.isSwapped() && p.expected.getWrites(t.Table).Inserted*captureCostRatio > t.countRows()))
 }
 
-func (j *job) computeRehearsedDigests(ctx context.Context, whole *pgx.Conn, rehearsed *rehearsal.Rehearsal) (digests, error) {
-	found := &findings{digests: digests{}}
+func (j *job) computeRehearsedDigests(ctx context.Context, whole *pgx.Conn, rehearsed *rehearsal.Rehearsal) (resultdigest.Digest, error) {
+	found := &findings{digests: resultdigest.Digest{}}
 	_, err := whole.Exec(ctx, `SAVEPOINT pgland_digests; SET LOCAL max_parallel_workers_per_gather = 3`)
 	if err != nil {
 		return nil, err
@@ -232,38 +210,24 @@ func (j *job) computeRehearsedDigests(ctx context.Context, whole *pgx.Conn, rehe
 	}
 	err = whole.SendBatch(ctx, batch).Close()
 	_, rollbackError := whole.Exec(ctx, `ROLLBACK TO pgland_digests; RELEASE pgland_digests`)
-	found.digests.addOutcome(rehearsed.Result, rehearsed.Effects, j.GeneratesValues)
+	found.digests.AddCounts(rehearsed.Result.Tables, rehearsed.Effects)
+	found.digests.AddEffects(rehearsed.Effects, j.GeneratesValues)
 	return found.digests, errors.Join(err, rollbackError)
-}
-
-func (d digests) addOutcome(result model.Result, effects []model.Effect, generatesValues bool) {
-	for _, counts := range result.Tables {
-		d[feature{description: "the number of inserts into " + counts.Table}] += counts.Inserted
-		d[feature{description: "the number of updates of " + counts.Table}] += counts.Updated
-		d[feature{description: "the number of deletions from " + counts.Table}] += counts.Deleted
-	}
-	for _, effect := range effects {
-		description := "the effects for " + effect.Destination
-		d[feature{description: "the number of " + description}]++
-		d[feature{"the keys of " + description, generatesValues}] += int64(xxhash.Sum64String(effect.IdempotencyKey))
-		d[feature{"the payloads of " + description, generatesValues}] += int64(xxhash.Sum64(effect.Payload))
-		d[feature{description, generatesValues}] += int64(xxhash.Sum64String(effect.IdempotencyKey + "\x00" + string(effect.Payload)))
-	}
 }
 
 // queueDigests adds the digests of rows, a FROM item with the columns of t. The columns
 // that no generated value can reach have one digest together.
 func (f *findings) queueDigests(batch *pgx.Batch, t *table, rows string) {
-	var features []feature
+	var features []resultdigest.Feature
 	var sums []string
-	addFeature := func(added feature, columns []string) {
+	addFeature := func(added resultdigest.Feature, columns []string) {
 		features = append(features, added)
 		sums = append(sums, `coalesce(pg_catalog.sum(pg_catalog.hashtext(ROW(`+joinColumns("", columns)+`)::pg_catalog.text COLLATE "C")), 0)`)
 	}
-	addFeature(feature{description: "the rows of " + t.QualifiedName}, slices.DeleteFunc(t.ListColumnNames(), t.mayBeGenerated))
+	addFeature(resultdigest.Feature{Description: "the rows of " + t.QualifiedName}, slices.DeleteFunc(t.ListColumnNames(), t.mayBeGenerated))
 	for _, name := range t.ListColumnNames() {
 		if t.mayBeGenerated(name) && !t.isAlwaysGenerated(name) {
-			addFeature(feature{"the column " + t.QualifiedName + "." + name, true}, append(slices.DeleteFunc(slices.Clone(t.Key), t.mayBeGenerated), name))
+			addFeature(resultdigest.Feature{Description: "the column " + t.QualifiedName + "." + name, MayBeGenerated: true}, append(slices.DeleteFunc(slices.Clone(t.Key), t.mayBeGenerated), name))
 		}
 	}
 	batch.Queue(`SELECT ARRAY[` + strings.Join(sums, ", ") + `] FROM ` + rows + ` compared`).QueryRow(func(row pgx.Row) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/engine/resultdigest"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -37,7 +38,7 @@ type earlyStaging struct {
 	isPlanned  chan struct{}
 	statements []string
 	isDone     chan struct{}
-	digests    digests
+	digests    resultdigest.Digest
 }
 
 // StartStaging implements [rehearsal.Hooks.StartBesideFile]. Unless a.MustCompare is set, it stages only
@@ -166,7 +167,7 @@ func (j *job) listComparedStatements() []string {
 }
 
 // waitForDigests returns nil unless e, which may be nil, stages with the SQL of final within timeout.
-func (e *earlyStaging) waitForDigests(final *job, timeout time.Duration) digests {
+func (e *earlyStaging) waitForDigests(final *job, timeout time.Duration) resultdigest.Digest {
 	if e == nil {
 		return nil
 	}
