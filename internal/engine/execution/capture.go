@@ -14,8 +14,8 @@ import (
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -239,7 +239,7 @@ func (t *Transaction) readCapturedWrites(rows pgx.Rows, visit func(capturedWrite
 		write.Table = t.program.Catalog.GetTable(leafOID)
 		write.StatementIndex = write.topStatementIndex
 		if isFromTrigger {
-			write.StatementIndex = footprint.InTrigger
+			write.StatementIndex = analyzer.InTrigger
 		}
 		oldRecords := splitRecords(oldImages)
 		newRecords := splitRecords(newImages)

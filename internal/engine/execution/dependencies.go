@@ -35,7 +35,7 @@ type Dependencies struct {
 	UsesLoginTable bool `json:"uses_login_table,omitempty"`
 	// BaseImageOIDs lists the tables whose images have values that their row type rejects. See [catalog.BaseColumns].
 	BaseImageOIDs []uint32 `json:"base_image_oids,omitempty"`
-	// SoleWriters is the result of footprint.Analysis.ListSoleWriters.
+	// SoleWriters is the result of analyzer.Analysis.ListSoleWriters.
 	SoleWriters map[uint32]int `json:"sole_writers,omitempty"`
 }
 

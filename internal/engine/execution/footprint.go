@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -20,22 +21,22 @@ func (s Step) GetOrigin() footprint.Origin {
 }
 
 // StartTrace lets analysis observe the procedural code of the steps that are queued
-// while the transaction is recording. See [footprint.Analysis.StartTrace].
-func (t *Transaction) StartTrace(ctx context.Context, analysis *footprint.Analysis) (err error) {
+// while the transaction is recording. See [analyzer.Analysis.StartTrace].
+func (t *Transaction) StartTrace(ctx context.Context, analysis *analyzer.Analysis) (err error) {
 	t.tracer, err = analysis.StartTrace(ctx, t.session.connection, t.Secret)
 	t.startedTracer = t.tracer
 	return err
 }
 
 // FinishFootprint returns the footprint of the steps that were sent so far.
-func (t *Transaction) FinishFootprint(ctx context.Context, analysis *footprint.Analysis) (*footprint.Footprint, error) {
+func (t *Transaction) FinishFootprint(ctx context.Context, analysis *analyzer.Analysis) (*footprint.Footprint, error) {
 	outcome := t.GetOutcome()
 	missing := map[uint32]bool{}
 	for oid, written := range outcome.Writes {
 		table := t.capture.tables[oid]
 		if !written.IsComplete && table.Inserted+table.Updated+table.Deleted <= maxFootprintRows && analysis.UsesWrittenRows(oid) {
 			missing[oid] = true
-			outcome.Writes[oid] = footprint.WrittenRows{IsComplete: true}
+			outcome.Writes[oid] = analyzer.WrittenRows{IsComplete: true}
 		}
 	}
 	if len(missing) > 0 {
@@ -48,7 +49,7 @@ func (t *Transaction) FinishFootprint(ctx context.Context, analysis *footprint.A
 }
 
 // loadWrittenRows adds to writes the rows of the root tables in isSelected.
-func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32]bool, writes map[uint32]footprint.WrittenRows) error {
+func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32]bool, writes map[uint32]analyzer.WrittenRows) error {
 	byteCount := 0
 	addWrite := func(write capturedWrite) error {
 		if !isSelected[write.Table.RootOID] {
@@ -56,7 +57,7 @@ func (t *Transaction) loadWrittenRows(ctx context.Context, isSelected map[uint32
 		}
 		byteCount += write.countBytes()
 		if byteCount > maxRowChangeBytes {
-			writes[write.Table.RootOID] = footprint.WrittenRows{}
+			writes[write.Table.RootOID] = analyzer.WrittenRows{}
 			return nil
 		}
 		before, after, err := write.ParseRows()

@@ -13,11 +13,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 )
 
 // lockStateWords occur in the text of any code that can use lock state, or can compute SQL that does.
-var lockStateWords = []string{"skip", "nowait", "xmax", footprint.LockTimeoutSetting, "execute"}
+var lockStateWords = []string{"skip", "nowait", "xmax", analyzer.LockTimeoutSetting, "execute"}
 
 // lockStateSources is the result of pgland.find_lock_state_sources.
 type lockStateSources struct {
@@ -82,13 +82,13 @@ func (t *Transaction) queueUserCode(batch *pgx.Batch, bound boundStep, readRows 
 		if cause == "" {
 			return nil
 		}
-		refusal := footprint.NewLockStateRefusal(cause, function)
+		refusal := analyzer.NewLockStateRefusal(cause, function)
 		refusal.Line = bound.line
 		return refusal
 	})
 }
 
-// findLockStateUse returns the arguments of [footprint.NewLockStateRefusal], or an empty cause.
+// findLockStateUse returns the arguments of [analyzer.NewLockStateRefusal], or an empty cause.
 // settingFunction names one of sources.settingFunctionOIDs that was called, or is empty.
 func (t *Transaction) findLockStateUse(sources *lockStateSources, settingFunction string) (cause, function string) {
 	const hidesUses = ", which can hide SKIP LOCKED or NOWAIT in computed SQL"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/model"
 )
 
@@ -19,11 +19,11 @@ func (t *Transaction) QueuePermissions(batch *pgx.Batch, isOpaque bool) {
 	if isOpaque {
 		t.queueLockStateSources(batch)
 	}
-	if len(tableNames) > 0 || t.program.SetvalMode != footprint.SetvalForbidden {
+	if len(tableNames) > 0 || t.program.SetvalMode != analyzer.SetvalForbidden {
 		t.canChangeObjects = true
 		t.QueueCountedWrites(batch, 1, `SELECT pgland.allow_object_changes($1, $2, $3, $4)`, t.Secret, tableNames, string(t.program.SetvalMode), t.options.IsRehearsal)
 	}
-	if isOpaque || t.program.SetvalMode != footprint.SetvalForbidden {
+	if isOpaque || t.program.SetvalMode != analyzer.SetvalForbidden {
 		t.queueFunctionDisabling(batch)
 	}
 }

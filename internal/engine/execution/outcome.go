@@ -11,7 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/overwrite"
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -45,20 +45,20 @@ type Outcome struct {
 	// IsReadable says, by the OID of a written root table, whether the role can read all of it.
 	IsReadable map[uint32]bool
 	// Writes has an entry for the OID of each root table that was written.
-	Writes map[uint32]footprint.WrittenRows
+	Writes map[uint32]analyzer.WrittenRows
 }
 
 // GetOutcome returns the outcome so far. Later steps can change its maps.
 func (t *Transaction) GetOutcome() Outcome {
 	result := model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: t.effects.summarize(), Notes: t.program.File.Notes}
 	result.Objects = t.objectChanges
-	writes := map[uint32]footprint.WrittenRows{}
+	writes := map[uint32]analyzer.WrittenRows{}
 	for oid, table := range t.capture.tables {
 		result.Tables = append(result.Tables, *table)
 		result.Tables[len(result.Tables)-1].Updated += t.summedCounts[oid]
 		result.SummedUpdateCount += t.summedCounts[oid]
 		rows := t.capture.rowChanges[oid]
-		writes[oid] = footprint.WrittenRows{Rows: rows, IsComplete: int64(len(rows)) == table.Inserted+table.Updated+table.Deleted}
+		writes[oid] = analyzer.WrittenRows{Rows: rows, IsComplete: int64(len(rows)) == table.Inserted+table.Updated+table.Deleted}
 	}
 	slices.SortFunc(result.Tables, func(a, b model.TableResult) int { return strings.Compare(a.Table, b.Table) })
 	for _, index := range slices.Sorted(maps.Keys(t.checks)) {

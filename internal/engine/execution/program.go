@@ -6,8 +6,8 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/updatequeue"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -43,10 +43,10 @@ type Program struct {
 	AddsRowLocks bool
 	// Dependencies is nil if no analysis of the current schema exists.
 	Dependencies *Dependencies
-	SetvalMode   footprint.SetvalMode
+	SetvalMode   analyzer.SetvalMode
 	// ChangesMeaning is that of the footprint. It is set only in a rehearsal.
 	ChangesMeaning bool
-	// CascadeWriters is the result of footprint.Analysis.ListCascadeWriters. Only typed capture uses it.
+	// CascadeWriters is the result of analyzer.Analysis.ListCascadeWriters. Only typed capture uses it.
 	CascadeWriters map[uint32]int
 	// Queue is nil unless SetQueue was called.
 	Queue *updatequeue.Queue

@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgland/pgland/internal/sql/footprint"
-	"github.com/pgland/pgland/internal/sql/footprint/trace"
+	"github.com/pgland/pgland/internal/sql/analyzer"
+	"github.com/pgland/pgland/internal/sql/analyzer/trace"
 )
 
 const (
@@ -61,8 +61,8 @@ func (d *dumpSummary) addDump(dump string, isTopLevel bool) {
 	isSetStatement := isTopLevel && strings.Contains(dump, ":utilityStmt "+setStatementNode)
 	for _, name := range listChangedSettings(dump) {
 		switch strings.ToLower(name) {
-		case footprint.LockTimeoutSetting:
-			d.lockFeature = footprint.LockTimeoutSetting
+		case analyzer.LockTimeoutSetting:
+			d.lockFeature = analyzer.LockTimeoutSetting
 		case "", "client_min_messages":
 			d.canBeSuppressed = d.canBeSuppressed || !isSetStatement
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// RowWrite is one insert, update or delete. Its StatementIndex can be footprint.InTrigger.
+// RowWrite is one insert, update or delete. Its StatementIndex can be analyzer.InTrigger.
 type RowWrite overwrite.Write
 
 func (w RowWrite) countBytes() (byteCount int) {

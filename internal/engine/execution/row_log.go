@@ -5,8 +5,8 @@ import (
 
 	"github.com/pgland/pgland/internal/control/encryption"
 	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -71,14 +71,14 @@ func DescribeLoggedTable(root, leaf *catalog.Table) *rowlog.Table {
 func (p *Program) convertWrites(writes []RowWrite) []rowlog.Write {
 	converted := make([]rowlog.Write, len(writes))
 	tables := map[uint32]*rowlog.Table{}
-	statementIndex := footprint.InTrigger
+	statementIndex := analyzer.InTrigger
 	for index, write := range writes {
 		table := tables[write.Table.OID]
 		if table == nil {
 			table = DescribeLoggedTable(p.Catalog.GetTable(write.Table.RootOID), write.Table)
 			tables[write.Table.OID] = table
 		}
-		stored := rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == footprint.InTrigger, Before: write.Before, After: write.After}
+		stored := rowlog.Write{Table: table, IsFromTrigger: write.StatementIndex == analyzer.InTrigger, Before: write.Before, After: write.After}
 		if !stored.IsFromTrigger {
 			stored.StartsStatement = write.StatementIndex != statementIndex
 			statementIndex = write.StatementIndex

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pgland/pgland/internal/control/encryption"
 	"github.com/pgland/pgland/internal/control/rowlog"
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -62,8 +62,8 @@ type Transaction struct {
 	program *Program
 	options Options
 	// tracer is startedTracer while the transaction is recording.
-	tracer        *footprint.Tracer
-	startedTracer *footprint.Tracer
+	tracer        *analyzer.Tracer
+	startedTracer *analyzer.Tracer
 
 	observations
 	// hasTypedCapture is true once any statement has been queued with typed capture.
@@ -129,7 +129,7 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 	s.queuePlanDiscard(batch)
 	s.recordUse(program.Dependencies)
 	replacesFunctions := program.Queue != nil && len(program.Queue.Functions) > 0
-	if program.isOpaque() || replacesFunctions || program.SetvalMode != footprint.SetvalForbidden {
+	if program.isOpaque() || replacesFunctions || program.SetvalMode != analyzer.SetvalForbidden {
 		batch.Queue(`SELECT pgland.lock_function_catalog()`)
 	}
 	if replacesFunctions {

@@ -26,6 +26,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -51,7 +52,7 @@ func (p *barrierPolicy) recordFailure(usedBarrier bool) {
 
 // barrierReads is the validation of an attempt that closes the barrier.
 type barrierReads struct {
-	analysis         *footprint.Analysis
+	analysis         *analyzer.Analysis
 	since            seal.Since
 	preliminaryWatch *seal.Watch
 	// lockedKeys is the result of listViewTargets before the fence.
@@ -92,7 +93,7 @@ func (a *attempt) watchBarrierReads(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	analysis, err := rehearsal.Analyze(ctx, connection, a.program, func(analysis *footprint.Analysis) {
+	analysis, err := rehearsal.Analyze(ctx, connection, a.program, func(analysis *analyzer.Analysis) {
 		analysis.IsLivePart = func(footprint.Origin) bool { return true }
 	})
 	if err != nil {

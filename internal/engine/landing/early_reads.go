@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
@@ -19,7 +20,7 @@ import (
 // earlyReads validates, by its footprint, whatever a transaction reads before its fence
 // and no view covers. It is empty if every step is fenced.
 type earlyReads struct {
-	analysis *footprint.Analysis
+	analysis *analyzer.Analysis
 	isEarly  func(footprint.Origin) bool
 	since    seal.Since
 	// preliminaryWatch lasts for the transaction, because the index's history has neither
@@ -76,7 +77,7 @@ func (a *attempt) watchEarlyReads(ctx context.Context) (err error) {
 		return err
 	}
 	early.isEarly = a.selectOrigins(isEarly)
-	early.analysis, err = rehearsal.Analyze(ctx, connection, a.buildEarlyProgram(), func(analysis *footprint.Analysis) {
+	early.analysis, err = rehearsal.Analyze(ctx, connection, a.buildEarlyProgram(), func(analysis *analyzer.Analysis) {
 		analysis.IsLivePart = early.isEarly
 		analysis.SkipsOwnReads = a.selectOrigins(validatesOwnReads)
 	})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/plan"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -62,7 +63,7 @@ func (p *planner) mayGenerateBeforeLock() bool {
 // findRangedSequences sets the RangedSequences of the rehearsal's footprint.
 func (a *assessor) findRangedSequences(ctx context.Context) error {
 	names := a.evidence.Footprint.ListRangeCandidates()
-	if len(names) == 0 || a.program.Queue != nil || a.program.SetvalMode != footprint.SetvalForbidden {
+	if len(names) == 0 || a.program.Queue != nil || a.program.SetvalMode != analyzer.SetvalForbidden {
 		return nil
 	}
 	var canRedirect bool

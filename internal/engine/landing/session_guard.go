@@ -15,7 +15,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/relational"
 )
 
@@ -38,7 +38,7 @@ const sessionStateQuery = `
 // readSessionState omits the settings that affect no result.
 func readSessionState(rows pgx.Rows) (map[string]string, error) {
 	state, err := pgx.CollectExactlyOneRow(rows, pgx.RowTo[map[string]string])
-	maps.DeleteFunc(state, func(name, _ string) bool { return footprint.IsNeutralSetting(name) })
+	maps.DeleteFunc(state, func(name, _ string) bool { return analyzer.IsNeutralSetting(name) })
 	return state, err
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -30,8 +30,8 @@ func (e *Evidence) ReanalyzeOverwrites(ctx context.Context, connection *pgx.Conn
 }
 
 // analyzeFile returns a defect of file as a *model.Refusal.
-func analyzeFile(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) (*footprint.Analysis, error) {
-	analysis, err := footprint.Analyze(ctx, connection, file, tables)
+func analyzeFile(ctx context.Context, connection *pgx.Conn, file *proposal.File, tables *catalog.Catalog) (*analyzer.Analysis, error) {
+	analysis, err := analyzer.Analyze(ctx, connection, file, tables)
 	if fileError, ok := errors.AsType[*proposal.Error](err); ok {
 		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
 	} else if err != nil {

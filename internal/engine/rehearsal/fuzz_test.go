@@ -19,6 +19,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/incremental"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -182,9 +183,9 @@ func (r *fuzzRun) analyzeSource(source string) (isParsed bool) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), analysisTimeout)
 	defer cancel()
 
-	r.callAnalysis("footprint", source, func() error { return discardResult(footprint.Analyze(ctx, connection, file, r.tables)) })
-	r.callAnalysis("queue", source, func() error { return discardResult(footprint.AnalyzeQueue(ctx, connection, file, r.tables)) })
-	r.callAnalysis("nested uses", source, func() error { return discardResult(footprint.AnalyzeNestedUses(ctx, connection, file, r.tables)) })
+	r.callAnalysis("footprint", source, func() error { return discardResult(analyzer.Analyze(ctx, connection, file, r.tables)) })
+	r.callAnalysis("queue", source, func() error { return discardResult(analyzer.AnalyzeQueue(ctx, connection, file, r.tables)) })
+	r.callAnalysis("nested uses", source, func() error { return discardResult(analyzer.AnalyzeNestedUses(ctx, connection, file, r.tables)) })
 	r.callAnalysis("rehearsal", source, func() error {
 		hooks := rehearsal.Hooks{ObserveStart: func(*footprint.Footprint) {}, Replay: func(rehearsed *rehearsal.Rehearsal, _ *rehearsal.Replay) error {
 			if rehearsed.Evidence.Footprint.IsTraced {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 )
 
@@ -15,7 +16,7 @@ const minPrivateSequenceRows = 20_000
 
 // listSharedSequences returns the sequences that both program and the work beside it can advance, or nil if they cannot be redirected.
 func listSharedSequences(program *execution.Program, hooks Hooks, getPreliminary func() *footprint.Footprint) []string {
-	if hooks.StartBesideFile == nil || program.SetvalMode != footprint.SetvalForbidden {
+	if hooks.StartBesideFile == nil || program.SetvalMode != analyzer.SetvalForbidden {
 		return nil
 	}
 	return getPreliminary().ListRangeCandidates()

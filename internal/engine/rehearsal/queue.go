@@ -5,7 +5,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/updatequeue"
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 )
 
 // RunQueued executes the file of rehearsed with queue. r must be rewound. The returned
@@ -20,7 +20,7 @@ func (r *Replay) RunQueued(ctx context.Context, rehearsed *Rehearsal, queue *upd
 	program.SetQueue(queue)
 	program.ChangesMeaning = original.ChangesMeaning
 	program.SetvalMode = original.SetvalMode
-	analysis, err := footprint.Analyze(ctx, r.Session.GetConnection(), program.File, program.Catalog)
+	analysis, err := analyzer.Analyze(ctx, r.Session.GetConnection(), program.File, program.Catalog)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/updatequeue"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -49,7 +50,7 @@ type Evidence struct {
 	Footprint     *footprint.Footprint    `json:"footprint"`
 	Overwrites    overwrite.Analysis      `json:"overwrites"`
 	Baseline      overwrite.Baseline      `json:"baseline"`
-	SetvalMode    footprint.SetvalMode    `json:"setval_mode,omitempty"`
+	SetvalMode    analyzer.SetvalMode     `json:"setval_mode,omitempty"`
 	// Durations has the time of each step, in the order of Program.ListSteps.
 	Durations      []time.Duration         `json:"durations"`
 	RowLocks       []execution.RowLock     `json:"row_locks"`
@@ -170,7 +171,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	analysis, err := Analyze(ctx, connection, program, func(*footprint.Analysis) {})
+	analysis, err := Analyze(ctx, connection, program, func(*analyzer.Analysis) {})
 	if err != nil {
 		return nil, err
 	}
@@ -279,7 +280,7 @@ func getMinTypedRowCount() int {
 // Analyze analyses program and records the baseline of its footprint. The
 // connection is in the transaction that is about to execute program. configure
 // is called before the baseline is recorded.
-func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, configure func(*footprint.Analysis)) (*footprint.Analysis, error) {
+func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Program, configure func(*analyzer.Analysis)) (*analyzer.Analysis, error) {
 	analysis, err := analyzeFile(ctx, connection, program.File, program.Catalog)
 	if err != nil {
 		return nil, err
@@ -291,7 +292,7 @@ func Analyze(ctx context.Context, connection *pgx.Conn, program *execution.Progr
 	return analysis, nil
 }
 
-func prepareSteps(ctx context.Context, transaction *execution.Transaction, analysis *footprint.Analysis) error {
+func prepareSteps(ctx context.Context, transaction *execution.Transaction, analysis *analyzer.Analysis) error {
 	batch := &pgx.Batch{}
 	transaction.QueuePermissions(batch, analysis.IsOpaque())
 	if batch.Len() == 0 {

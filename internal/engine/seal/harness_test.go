@@ -16,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -150,9 +151,9 @@ func (f *fixture) execute(t require.TestingT, source string, beforeChange func(*
 func (f *fixture) rehearse(t require.TestingT, source string, maxProbeRows int) (*footprint.Footprint, execution.Outcome, error) {
 	var stored footprint.Footprint
 	outcome, err := f.execute(t, source, func(file *proposal.File, transaction *execution.Transaction) func() {
-		analysis, err := footprint.Analyze(f.t.Context(), f.session.GetConnection(), file, f.tables)
+		analysis, err := analyzer.Analyze(f.t.Context(), f.session.GetConnection(), file, f.tables)
 		require.NoError(t, err, source)
-		analysis.Limits = footprint.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
+		analysis.Limits = analyzer.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
 		require.NoError(t, analysis.RecordBaseline(f.t.Context(), f.session.GetConnection()), source)
 		f.preliminary = analysis.Complete(nil, nil)
 		if f.method == footprint.MethodObserved {
@@ -166,7 +167,7 @@ func (f *fixture) rehearse(t require.TestingT, source string, maxProbeRows int) 
 }
 
 // finishFootprint lets the observed reads decide alone, if there are any.
-func (f *fixture) finishFootprint(t require.TestingT, transaction *execution.Transaction, analysis *footprint.Analysis) *footprint.Footprint {
+func (f *fixture) finishFootprint(t require.TestingT, transaction *execution.Transaction, analysis *analyzer.Analysis) *footprint.Footprint {
 	result, err := transaction.FinishFootprint(f.t.Context(), analysis)
 	require.NoError(t, err)
 	if result.IsTraced {

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -39,9 +40,9 @@ func (f *fixture) sealLive(t require.TestingT, source string, maxProbeRows int, 
 	since, err := f.index.GetPresent(ctx, connection)
 	require.NoError(t, err)
 	commitWrites(beforeBaseline)
-	analysis, err := footprint.Analyze(ctx, connection, file, f.tables)
+	analysis, err := analyzer.Analyze(ctx, connection, file, f.tables)
 	require.NoError(t, err, source)
-	analysis.Limits = footprint.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
+	analysis.Limits = analyzer.Limits{MaxProbeRows: maxProbeRows, ProbeTimeout: time.Hour, TotalTimeout: time.Hour}
 	analysis.IsLivePart = func(footprint.Origin) bool { return true }
 	require.NoError(t, analysis.RecordBaseline(ctx, connection), source)
 	if f.method == footprint.MethodObserved {

@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/testing/pgtest"
@@ -190,7 +191,7 @@ func BenchmarkOnPostgreSQL(b *testing.B) {
 		b.Run("footprint of "+name, func(b *testing.B) {
 			for b.Loop() {
 				require.NoError(b, pgx.BeginFunc(b.Context(), connection, func(transaction pgx.Tx) error {
-					analysis, err := footprint.Analyze(b.Context(), transaction, file, f.tables)
+					analysis, err := analyzer.Analyze(b.Context(), transaction, file, f.tables)
 					require.NoError(b, err)
 					return analysis.RecordBaseline(b.Context(), transaction)
 				}))

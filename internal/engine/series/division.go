@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -29,7 +30,7 @@ type Division struct {
 	hasKeyCheck bool
 	// These have the name of every aggregate function, volatile function and view in any schema.
 	aggregateNames, volatileNames, viewNames []string
-	nestedUses                               *footprint.NestedUses
+	nestedUses                               *analyzer.NestedUses
 }
 
 // Bind returns the division of file, or a *model.Refusal if its meaning in parts is unclear.
@@ -75,7 +76,7 @@ func Bind(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog,
 	if err != nil {
 		return nil, err
 	}
-	d.nestedUses, err = footprint.AnalyzeNestedUses(ctx, querier, file, tables)
+	d.nestedUses, err = analyzer.AnalyzeNestedUses(ctx, querier, file, tables)
 	if fileError, isFileError := errors.AsType[*proposal.Error](err); isFileError {
 		return nil, &model.Refusal{Reason: model.ReasonSQLError, Message: fileError.Message, Line: fileError.Line}
 	} else if err != nil {

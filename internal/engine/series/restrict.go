@@ -9,7 +9,7 @@ package series
 //   - a row image, which has only the rows of its own part.
 //
 // Expressions are never changed. written_tables.go proves that the tables which they name are
-// independent of the other parts, and [footprint.NestedUses] does so for functions and triggers.
+// independent of the other parts, and [analyzer.NestedUses] does so for functions and triggers.
 
 import (
 	"cmp"

@@ -13,8 +13,8 @@ import (
 	"github.com/pgland/pgland/internal/engine/execution"
 	landingplan "github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -108,7 +108,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 			err = newDeclination("that fails, which is a defect of pgland: %v", defect)
 		}
 	}()
-	if rehearsed.Program.SetvalMode != footprint.SetvalForbidden || len(rehearsed.Result.Objects) > 0 {
+	if rehearsed.Program.SetvalMode != analyzer.SetvalForbidden || len(rehearsed.Result.Objects) > 0 {
 		return newDeclination("the proposal creates a table, refreshes a view or can call setval")
 	}
 	if len(rehearsed.ReadTables) > maxReadTableCount {

@@ -19,6 +19,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/resultdigest"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -45,7 +46,7 @@ type earlyStaging struct {
 // if the file still writes after Config.MinDuration. It ignores errors, because Assess then stages again.
 func (a *Assessor) StartStaging(ctx context.Context, start rehearsal.Start) (stop func()) {
 	// Another session's work could block such a file, or change its result.
-	isSensitive := start.HasLoginTrigger || start.Program.SetvalMode != footprint.SetvalForbidden ||
+	isSensitive := start.HasLoginTrigger || start.Program.SetvalMode != analyzer.SetvalForbidden ||
 		slices.ContainsFunc(start.Footprint.Uses, func(group footprint.UseGroup) bool { return group.IsOpaque || group.TakesExplicitLock })
 	if !a.Config.IsEnabled || isSensitive {
 		return func() {}

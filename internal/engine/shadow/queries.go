@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/relational"
@@ -29,7 +30,7 @@ type guard struct {
 // selectStagedQueries returns the checks and effect queries that depend on the statements or are too
 // slow for the fence. The others go into p.fenced.
 func (p *planner) selectStagedQueries() (staged []execution.Step) {
-	p.statementIndexes = append(p.statementIndexes, footprint.InTrigger)
+	p.statementIndexes = append(p.statementIndexes, analyzer.InTrigger)
 	steps := p.program.ListSteps()
 	durations := p.expected.Durations
 	writtenOIDs := p.expected.Footprint.ListWrittenTables()

@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
 )
@@ -175,7 +175,7 @@ func (t *table) assignsReference(key foreignKey, position int) bool {
 func (p *plan) canUpdateAgain(t *table, position int) bool {
 	updates := slices.DeleteFunc(slices.Clone(t.ownWrites), func(write ownWrite) bool { return len(write.columns) == 0 })
 	return slices.ContainsFunc(updates, func(write ownWrite) bool { return write.position == position }) &&
-		(updates[0].position < position || p.statementIndexes[position-1] == footprint.InTrigger)
+		(updates[0].position < position || p.statementIndexes[position-1] == analyzer.InTrigger)
 }
 
 // addReferenceGuards requires a parent for each row that was inserted at position, whose reference changed, or that was updated again.

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/control/rowlog"
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/model"
 )
 
@@ -125,7 +125,7 @@ func (b *stagingBatch) queueRowQuery(s *script, sql string, result *batchResult)
 			t := b.job.findTable(tableOID)
 			write.Table = t.loggedTable
 			write.StatementIndex = b.job.statementIndexes[write.Position-1]
-			write.IsFromTrigger = write.StatementIndex == footprint.InTrigger ||
+			write.IsFromTrigger = write.StatementIndex == analyzer.InTrigger ||
 				(write.Before == nil && slices.ContainsFunc(s.fragments, func(added *fragment) bool { return added.table == t && added.hasTriggerRows }))
 			result.rows[origin] = append(result.rows[origin], write)
 			return nil

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -176,7 +176,7 @@ func (p *plan) formatOwnWrites(t *table, lastColumn, condition string) string {
 
 // mayWriteRowTwice takes a table that is modified.
 func (p *plan) mayWriteRowTwice(t *table) bool {
-	return len(t.ownWrites) > 1 || p.statementIndexes[t.ownWrites[0].position-1] == footprint.InTrigger
+	return len(t.ownWrites) > 1 || p.statementIndexes[t.ownWrites[0].position-1] == analyzer.InTrigger
 }
 
 // formatRepeatedWrites is formatOwnWrites for any number of writes to a row.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -230,7 +230,7 @@ func (p *planner) isActionExpected(action triggerAction) bool {
 
 func (p *planner) addTriggerWrite(ctx context.Context, action triggerAction) error {
 	node := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true})
-	err := p.addAtNewPosition(ctx, footprint.InTrigger, func() error {
+	err := p.addAtNewPosition(ctx, analyzer.InTrigger, func() error {
 		return p.addWrite(ctx, write{node: node, isRepeated: node.GetUpdateStmt() != nil})
 	})
 	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)

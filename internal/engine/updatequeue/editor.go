@@ -10,7 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -27,7 +27,7 @@ const restoreFoundSQL = " FOUND := pgland_found;"
 // editor rewrites one body.
 type editor struct {
 	// statement is any statement of the body.
-	statement *footprint.QueuedStatement
+	statement *analyzer.QueuedStatement
 	tokens    []*syntax.Token
 	edits     []edit
 }
@@ -97,7 +97,7 @@ func startsWithText(source, text string) bool {
 }
 
 // rewriteStatement makes table.Statements[shape] run on the copy.
-func (e *editor) rewriteStatement(table *footprint.QueuedTable, shape int, catchesErrors bool) (err error) {
+func (e *editor) rewriteStatement(table *analyzer.QueuedTable, shape int, catchesErrors bool) (err error) {
 	statement := table.Statements[shape]
 	name := statement.Name
 	alias := cmp.Or(name.Alias.GetAliasname(), name.Relname)
@@ -139,7 +139,7 @@ func (e *editor) rewriteStatement(table *footprint.QueuedTable, shape int, catch
 
 // formatPrefix returns the statements that precede table.Statements[shape]. They have its
 // FROM and WHERE clauses, so PostgreSQL binds their names alike. qualifier precedes the table's columns.
-func formatPrefix(table *footprint.QueuedTable, shape int, qualifier string, catchesErrors bool) (string, error) {
+func formatPrefix(table *analyzer.QueuedTable, shape int, qualifier string, catchesErrors bool) (string, error) {
 	statement := table.Statements[shape]
 	update := statement.Fragment.Node.GetUpdateStmt()
 	query := statement.Fragment.Node.GetSelectStmt()

@@ -9,7 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -31,7 +31,7 @@ func formatObjects(tables []tableObjects) (string, error) {
 
 // tableObjects is the input of objects.sql for one table. A shape is an index into Statements.
 type tableObjects struct {
-	*footprint.QueuedTable
+	*analyzer.QueuedTable
 	// KeyList has the names that the queue gives the columns of Key, and KeyTypes their types.
 	KeyList  string
 	KeyTypes []string
@@ -43,7 +43,7 @@ type tableObjects struct {
 	SummableShapes []int
 }
 
-func newTableObjects(table *footprint.QueuedTable) tableObjects {
+func newTableObjects(table *analyzer.QueuedTable) tableObjects {
 	objects := tableObjects{QueuedTable: table}
 	var keyNames []string
 	for index, name := range table.Key {
@@ -66,7 +66,7 @@ func newTableObjects(table *footprint.QueuedTable) tableObjects {
 }
 
 // formatLockMode returns the row lock with which a query is replayed: the strongest of its own, and one that protects its ReadColumns.
-func formatLockMode(statement *footprint.QueuedStatement) string {
+func formatLockMode(statement *analyzer.QueuedStatement) string {
 	strength := pg.LockClauseStrength_LCS_FORKEYSHARE
 	if len(statement.ReadColumns) > 0 {
 		strength = pg.LockClauseStrength_LCS_FORSHARE
@@ -89,7 +89,7 @@ func formatColumns(prefix string, names []string) string {
 	return strings.Join(references, ", ")
 }
 
-func listAssignedColumns(statement *footprint.QueuedStatement) []string {
+func listAssignedColumns(statement *analyzer.QueuedStatement) []string {
 	names := slices.Clone(statement.ValueColumns)
 	for _, sum := range statement.Sums {
 		names = append(names, sum.Column)

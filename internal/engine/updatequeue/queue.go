@@ -11,7 +11,7 @@
 // added statement for each table then replays the queue on the real rows. It can be divided
 // by key, so a landing locks busy rows last.
 //
-// Invariants, besides those of footprint/queue.go:
+// Invariants, besides those of analyzer/queue.go:
 //
 //  1. The entries of one key are replayed in their order.
 //  2. An entry fails unless the real row has, in the columns that its statement read, the
@@ -30,8 +30,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -50,7 +50,7 @@ type Queue struct {
 	Functions map[uint32]Body `json:"functions"`
 	// CatchesErrors is true if CheckSQL must precede and follow each batch of those statements.
 	CatchesErrors bool `json:"catches_errors,omitempty"`
-	// HasIndependentDeferredCode is that of [footprint.QueueRange].
+	// HasIndependentDeferredCode is that of [analyzer.QueueRange].
 	HasIndependentDeferredCode bool `json:"has_independent_deferred_code,omitempty"`
 }
 
@@ -68,7 +68,7 @@ type Table struct {
 	OID uint32 `json:"oid"`
 	// EquivalentSQL is an UPDATE that assigns the same columns as the replay, for analyses.
 	EquivalentSQL string `json:"equivalent_sql"`
-	// WriterIndexes is that of [footprint.QueuedTable].
+	// WriterIndexes is that of [analyzer.QueuedTable].
 	WriterIndexes []int `json:"writer_indexes"`
 }
 
@@ -77,7 +77,7 @@ type Table struct {
 func Build(
 	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32, rangedSequences []string,
 ) (queue *Queue, obstacle string, err error) {
-	analysis, err := footprint.AnalyzeQueue(ctx, querier, file, tables)
+	analysis, err := analyzer.AnalyzeQueue(ctx, querier, file, tables)
 	if err != nil {
 		return nil, "", err
 	}
@@ -86,7 +86,7 @@ func Build(
 		if err == nil && len(found.Tables) > 0 {
 			queue, err = newQueue(found)
 		}
-		rejection, isRejection := errors.AsType[*footprint.QueueError](err)
+		rejection, isRejection := errors.AsType[*analyzer.QueueError](err)
 		if !isRejection {
 			return queue, obstacle, err
 		}
@@ -95,7 +95,7 @@ func Build(
 	}
 }
 
-func newQueue(found *footprint.QueueRange) (*Queue, error) {
+func newQueue(found *analyzer.QueueRange) (*Queue, error) {
 	queue := &Queue{FirstIndex: found.FirstIndex, LastIndex: found.LastIndex, CatchesErrors: found.CatchesErrors, Blocks: map[int]string{}, Functions: map[uint32]Body{}}
 	queue.HasIndependentDeferredCode = found.HasIndependentDeferredCode
 	editors := map[*syntax.Procedure]*editor{}
@@ -107,7 +107,7 @@ func newQueue(found *footprint.QueueRange) (*Queue, error) {
 			}
 			err := editors[statement.Body].rewriteStatement(table, shape, found.CatchesErrors)
 			if err != nil {
-				return nil, &footprint.QueueError{Table: table.Table, Reason: err.Error()}
+				return nil, &analyzer.QueueError{Table: table.Table, Reason: err.Error()}
 			}
 		}
 		objects = append(objects, newTableObjects(table))
@@ -125,7 +125,7 @@ func newQueue(found *footprint.QueueRange) (*Queue, error) {
 	return queue, err
 }
 
-func formatEquivalentUpdate(table *footprint.QueuedTable) string {
+func formatEquivalentUpdate(table *analyzer.QueuedTable) string {
 	var assignments []string
 	for _, statement := range table.Statements {
 		for _, name := range listAssignedColumns(statement) {

@@ -9,7 +9,8 @@ import (
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 )
 
-const hashBytes = 8
+// HashBytes is the size of one hash in [Baseline.Rows].
+const HashBytes = 8
 
 // Baseline records the rows that matched a read's filter before the change. The
 // change feed carries no old values, so without it the seal cannot tell whether
@@ -30,15 +31,15 @@ type BaselineRow []byte
 
 // GetValueHash returns the hash of the value of Baseline.Columns[index].
 func (r BaselineRow) GetValueHash(index int) uint64 {
-	return binary.BigEndian.Uint64(r[(index+1)*hashBytes:])
+	return binary.BigEndian.Uint64(r[(index+1)*HashBytes:])
 }
 
 // CountRows returns the number of recorded rows.
-func (b *Baseline) CountRows() int { return len(b.Rows) / b.getRowBytes() }
+func (b *Baseline) CountRows() int { return len(b.Rows) / b.GetRowBytes() }
 
 // GetKeyHash returns the key hash of the row at index.
 func (b *Baseline) GetKeyHash(index int) uint64 {
-	return binary.BigEndian.Uint64(b.Rows[index*b.getRowBytes():])
+	return binary.BigEndian.Uint64(b.Rows[index*b.GetRowBytes():])
 }
 
 // FindRow returns the row whose key has keyHash, or nil.
@@ -48,10 +49,11 @@ func (b *Baseline) FindRow(keyHash uint64) BaselineRow {
 	if index == rowCount || b.GetKeyHash(index) != keyHash {
 		return nil
 	}
-	return b.Rows[index*b.getRowBytes():]
+	return b.Rows[index*b.GetRowBytes():]
 }
 
-func (b *Baseline) getRowBytes() int { return (len(b.Columns) + 1) * hashBytes }
+// GetRowBytes returns the size of one row: the hash of its key, and one hash for each column.
+func (b *Baseline) GetRowBytes() int { return (len(b.Columns) + 1) * HashBytes }
 
 // HashValue hashes a value that is NULL or has text.
 func HashValue(value changefeed.Value) uint64 {
@@ -64,11 +66,11 @@ func HashValue(value changefeed.Value) uint64 {
 // HashKey hashes the key of a row in the leaf table leafOID. keyIndexes gives
 // the positions in tuple of the replica identity columns, ordered by name.
 func HashKey(leafOID uint32, tuple changefeed.Tuple, keyIndexes []int) uint64 {
-	var state [2 * hashBytes]byte
+	var state [2 * HashBytes]byte
 	hash := uint64(leafOID)
 	for _, index := range keyIndexes {
 		binary.LittleEndian.PutUint64(state[:], hash)
-		binary.LittleEndian.PutUint64(state[hashBytes:], HashValue(tuple[index]))
+		binary.LittleEndian.PutUint64(state[HashBytes:], HashValue(tuple[index]))
 		hash = xxhash.Sum64(state[:])
 	}
 	return hash

@@ -1,35 +1,9 @@
-// Package footprint computes what an execution of a proposal read and wrote.
-//
-// The caller drives these steps in one transaction:
-//
-//	analysis, err := footprint.Analyze(ctx, tx, file, tables) // from the SQL and the catalog
-//	err = analysis.RecordBaseline(ctx, tx)                    // before the change
-//	tracer, err := analysis.StartTrace(ctx, tx, secret)       // optional
-//	...                                                       // execute the proposal
-//	result, err := analysis.Finish(ctx, tx, observedTables, writtenRows)
-//
-// The result is a list of [Read] values, each a set of rows and a set of
-// columns. It guarantees one thing: if no commit adds a row to one of those
-// sets, removes one, or changes one of those columns in one, then executing
-// the proposal again gives the same result, up to generated values and
-// the current time.
-//
-// Analyze walks the statements (analyze.go, query.go, statement.go) and the code
-// that they invoke (routine.go, trigger.go, constraint.go). Each use of a table
-// becomes an access, and each condition a term of it (condition.go).
-// RecordBaseline turns the terms into filters (resolve.go), merges the accesses
-// into reads (plan.go) and records their rows (probe.go). The same walk finds the
-// writes that the overwrite rule applies to (overwrite.go), and how statements
-// depend on each other (uses.go). A trace gives a second set of accesses, from
-// the plans that PostgreSQL executed (tracer.go, observation.go).
-//
-// Whatever the analysis cannot express widens a read, at worst to every row and
-// column of every table that the execution was observed to touch.
 package footprint
 
 import (
 	"slices"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
@@ -51,7 +25,7 @@ type Origin struct {
 }
 
 // Footprint is the read set and the write set of one execution. It is
-// immutable, and its JSON form is bounded by about [MaxBytes].
+// immutable, and its JSON form is bounded by about analyzer.MaxBytes.
 type Footprint struct {
 	// Tables describes every table that Reads and Writes name, by OID.
 	Tables         map[uint32]Table `json:"tables"`
@@ -258,7 +232,7 @@ func (f *Footprint) writesReadRows(reader *Footprint) bool {
 			table := reader.Tables[read.Table]
 			isSameTable := table.RootOID == written.RootOID || len(written.Leaves) > 0 && slices.Contains(table.Leaves, written.Leaves[0]) ||
 				len(table.Leaves) > 0 && slices.Contains(written.Leaves, table.Leaves[0])
-			if !isSameTable || read.Method == MethodPredicted || read.IgnoresInserts && (write.IsInsert || len(write.Columns) > 0 && !containsAny(write.Columns, read.Columns)) {
+			if !isSameTable || read.Method == MethodPredicted || read.IgnoresInserts && (write.IsInsert || len(write.Columns) > 0 && !sliceset.ContainsAny(write.Columns, read.Columns)) {
 				continue
 			}
 			if !rows.IsDisjoint(read.Filter) {

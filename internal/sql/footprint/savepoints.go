@@ -5,33 +5,12 @@ package footprint
 
 import (
 	"slices"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-var transactionIDColumns = []string{"xmin", "xmax"}
-
-// addTransactionIDRead sets [SessionUse.ReadsTransactionID] if node, without its children, names one of transactionIDColumns.
-func (s *site) addTransactionIDRead(node any) {
-	reference, _ := node.(*pg.ColumnRef)
-	indirection, _ := node.(*pg.A_Indirection)
-	names := syntax.GetNames(slices.Concat(reference.GetFields(), indirection.GetIndirection()))
-	if slices.Contains(names, "xmax") && !slices.Contains(s.upsertTests, reference) {
-		s.sessionUse.ReadsRowLocks = true
-	}
-	if containsAny(names, transactionIDColumns) {
-		s.sessionUse.ReadsTransactionID = true
-	}
-}
-
 // CanObserveSavepoints reports whether the file's result can depend on whether its writes run in a savepoint.
-func (f *Footprint) CanObserveSavepoints() bool { return canObserveSavepoints(f.Uses) }
+func (f *Footprint) CanObserveSavepoints() bool { return CanObserveSavepoints(f.Uses) }
 
-// CanObserveSavepoints is [Footprint.CanObserveSavepoints].
-func (a *Analysis) CanObserveSavepoints() bool { return canObserveSavepoints(a.uses) }
-
-func canObserveSavepoints(groups []UseGroup) bool {
+// CanObserveSavepoints is [Footprint.CanObserveSavepoints] for the uses of an analysis that has not finished.
+func CanObserveSavepoints(groups []UseGroup) bool {
 	return slices.ContainsFunc(groups, func(group UseGroup) bool { return group.IsOpaque || group.ReadsTransactionID })
 }

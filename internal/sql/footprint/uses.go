@@ -3,6 +3,7 @@ package footprint
 import (
 	"slices"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
@@ -21,8 +22,8 @@ const (
 	UseDelete          UseKind = "delete"
 )
 
-// anyName stands for every temporary table, or every sequence.
-const anyName = ""
+// AnyName stands for every temporary table, or every sequence.
+const AnyName = ""
 
 // UseGroup lists what some parts of the file can use in any execution. Unlike a
 // [Read], it follows from the SQL and the catalog alone.
@@ -76,13 +77,14 @@ type TableUse struct {
 	Keys filter.Filter `json:"keys,omitzero"`
 }
 
-func (u TableUse) isWrite() bool {
+// IsWrite reports whether u is an insert, an update or a delete.
+func (u TableUse) IsWrite() bool {
 	return u.Kind == UseInsert || u.Kind == UseUpdate || u.Kind == UseDelete
 }
 
-// affects reports whether u is a write that can change what other reads or does.
-func (u TableUse) affects(other TableUse) bool {
-	if !u.isWrite() {
+// Affects reports whether u is a write that can change what other reads or does.
+func (u TableUse) Affects(other TableUse) bool {
+	if !u.IsWrite() {
 		return false
 	}
 	// After an update, a row can have any value in the assigned columns.
@@ -93,9 +95,9 @@ func (u TableUse) affects(other TableUse) bool {
 	case other.Kind == UseImage: // An update of any column adds its row to the images.
 		return true
 	case u.Kind == UseInsert: // Two equal keys are an error in either order.
-		return !other.isWrite() && other.Kind != UseUniqueCheck
+		return !other.IsWrite() && other.Kind != UseUniqueCheck
 	case u.Kind == UseUpdate: // A CHECK constraint can relate the columns of two updates.
-		return other.Kind == UseUpdate || containsAny(u.Columns, other.Columns)
+		return other.Kind == UseUpdate || sliceset.ContainsAny(u.Columns, other.Columns)
 	}
 	return other.Kind != UseInsert
 }
@@ -167,9 +169,9 @@ func (x *UseIndex) getSessionUse(origin Origin) (total SessionUse) {
 
 // Add makes u include other.
 func (u *SessionUse) Add(other SessionUse) {
-	u.TemporaryReads = addNames(u.TemporaryReads, other.TemporaryReads...)
-	u.TemporaryWrites = addNames(u.TemporaryWrites, other.TemporaryWrites...)
-	u.Sequences = addNames(u.Sequences, other.Sequences...)
+	u.TemporaryReads = sliceset.Add(u.TemporaryReads, other.TemporaryReads...)
+	u.TemporaryWrites = sliceset.Add(u.TemporaryWrites, other.TemporaryWrites...)
+	u.Sequences = sliceset.Add(u.Sequences, other.Sequences...)
 	u.IsBarrier = u.IsBarrier || other.IsBarrier
 	u.HasNontransactionalState = u.HasNontransactionalState || other.HasNontransactionalState
 	u.HasOpaqueCode = u.HasOpaqueCode || other.HasOpaqueCode
@@ -200,7 +202,7 @@ func (u *SessionUse) CanWriteTemporaryTable(name string) bool {
 }
 
 func sharesName(left, right []string) bool {
-	return containsAny(left, right) || len(left) > 0 && len(right) > 0 && slices.Contains(slices.Concat(left, right), anyName)
+	return sliceset.ContainsAny(left, right) || len(left) > 0 && len(right) > 0 && slices.Contains(slices.Concat(left, right), AnyName)
 }
 
 // GetDependency compares two different parts of the file.
@@ -216,7 +218,7 @@ func (x *UseIndex) GetDependency(left, right Origin) Dependency {
 		if left.IsOwn && right.IsOwn {
 			tables = &result.OwnTables
 		}
-		if !slices.Contains(*tables, left.RootOID) && (left.affects(right) || right.affects(left)) {
+		if !slices.Contains(*tables, left.RootOID) && (left.Affects(right) || right.Affects(left)) {
 			*tables = append(*tables, left.RootOID)
 		}
 	})
@@ -232,7 +234,7 @@ func (x *UseIndex) IsDivisible(origin Origin) bool {
 	isDivisible := !session.IsBarrier && !session.HasOpaqueCode && !session.HasStatementTrigger && !session.ReadsStatementTime &&
 		!session.ReadsTransactionID && !sharesName(session.TemporaryWrites, session.TemporaryReads)
 	x.visitPairs(origin, origin, func(writer, reader TableUse) {
-		isDivisible = isDivisible && (canInterleave(writer, reader) || !writer.affects(reader))
+		isDivisible = isDivisible && (canInterleave(writer, reader) || !writer.Affects(reader))
 	})
 	return isDivisible
 }
@@ -250,7 +252,7 @@ func canInterleave(writer, other TableUse) bool {
 			return true
 		}
 	}
-	return writer.Timing != timingUnknown && writer.Timing == other.Timing
+	return writer.Timing != TimingUnknown && writer.Timing == other.Timing
 }
 
 // MayChangeSettings is false if the part origin cannot change a setting.
@@ -269,6 +271,6 @@ func (f *Footprint) CanRetryFromSavepoint() bool {
 // MayWrite reports whether a part of the file can write the partition tree rootOID.
 func (x *UseIndex) MayWrite(origin Origin, rootOID uint32) bool {
 	return slices.ContainsFunc(x.groups[origin], func(group *indexedGroup) bool {
-		return group.IsOpaque || slices.ContainsFunc(group.tables[rootOID], TableUse.isWrite)
+		return group.IsOpaque || slices.ContainsFunc(group.tables[rootOID], TableUse.IsWrite)
 	})
 }

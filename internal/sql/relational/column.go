@@ -178,14 +178,6 @@ func listUsed(columns []*column) []*column {
 	return filterSlice(columns, func(column *column) bool { return column.isUsed })
 }
 
-func containsAll(columns, subset []*column) bool {
-	return !slices.ContainsFunc(subset, func(column *column) bool { return !slices.Contains(columns, column) })
-}
-
-func containsAny[T comparable](elements, candidates []T) bool {
-	return slices.ContainsFunc(candidates, func(candidate T) bool { return slices.Contains(elements, candidate) })
-}
-
 func listComparable(columns []*column) []*column {
 	return filterSlice(columns, func(column *column) bool { return column.dataType.Equality != "" })
 }

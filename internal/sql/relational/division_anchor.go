@@ -3,6 +3,8 @@ package relational
 import (
 	"fmt"
 	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 var originType = &dataType{Name: "pg_catalog.text", Collation: `pg_catalog."C"`, Equality: builtInEquality, IsCanonical: true}
@@ -69,7 +71,7 @@ func (d *Division) listDrivers(anchor *Read, candidates []*Read) []*Read {
 // outputs for each key of p's last operator, or -1. keyNames are columns of that, if it is a scan.
 func (p scanPath) findCombiner(keyNames []string) int {
 	groupsByKey := func(columns []*column) bool {
-		return len(keyNames) > 0 && containsAll(mapSlice(columns, func(column *column) *column { return column.origin }), p.getScan().findColumns(keyNames))
+		return len(keyNames) > 0 && sliceset.ContainsAll(mapSlice(columns, func(column *column) *column { return column.origin }), p.getScan().findColumns(keyNames))
 	}
 	for depth := len(p) - 2; depth >= 0; depth-- {
 		isUnion := false

@@ -1,6 +1,10 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+)
 
 // A changed row of a scan can alter only some output rows of each operator above it. Those
 // are described by the row's own values for as long as the operators keep them, and then by
@@ -132,7 +136,7 @@ func (j *join) isNullableSide(side operator) bool {
 
 // convert returns value over the scan's columns, or nil.
 func (l *lineage) convert(value expression) expression {
-	if !containsAll(listDefinedColumns(l.known), listReferences(value)) {
+	if !sliceset.ContainsAll(listDefinedColumns(l.known), listReferences(value)) {
 		return nil
 	}
 	return substitute(value, l.known)
@@ -225,7 +229,7 @@ func canAlterOtherRows(parent, child operator) bool {
 func findProvider(parent operator, value expression) operator {
 	references := listReferences(value)
 	for _, child := range parent.getNode().children {
-		if len(references) > 0 && containsAll(child.listColumns(), references) {
+		if len(references) > 0 && sliceset.ContainsAll(child.listColumns(), references) {
 			return child
 		}
 	}

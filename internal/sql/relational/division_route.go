@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // maxRouteLength limits the edges of a route.
@@ -71,7 +73,7 @@ func (d *Division) findShortestRoute(path scanPath) Route {
 		}
 		traced := last.trace()
 		key := mapSlice(listColumnValues(d.key), traced.convert)
-		if len(d.anchors) == 0 && containsAll(listDefinedColumns(traced.known), d.key) && isLogged(key...) {
+		if len(d.anchors) == 0 && sliceset.ContainsAll(listDefinedColumns(traced.known), d.key) && isLogged(key...) {
 			route.key = key
 			return route
 		}

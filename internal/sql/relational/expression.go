@@ -3,6 +3,8 @@ package relational
 import (
 	"slices"
 	"strings"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // expression is SQL with references. Each element is a string of SQL, a *column,
@@ -161,7 +163,7 @@ func (p predicate) splitEquality(innerColumns []*column) (inner, outer expressio
 	for index, operand := range p.operands {
 		other := p.operands[1-index]
 		references := listReferences(operand)
-		if len(references) > 0 && containsAll(innerColumns, references) && !containsAny(innerColumns, listReferences(other)) {
+		if len(references) > 0 && sliceset.ContainsAll(innerColumns, references) && !sliceset.ContainsAny(innerColumns, listReferences(other)) {
 			return operand, other
 		}
 	}

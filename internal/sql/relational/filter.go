@@ -1,6 +1,10 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+)
 
 // filter keeps the rows that satisfy one predicate. With EXISTS or NOT EXISTS it
 // is a semi-join or an anti-join.
@@ -23,7 +27,7 @@ func addFilters(source operator, predicates []predicate) operator {
 	var withSubqueries []predicate
 	for _, condition := range predicates {
 		switch {
-		case !containsAll(source.listColumns(), listReferences(condition.value)):
+		case !sliceset.ContainsAll(source.listColumns(), listReferences(condition.value)):
 			correlated = append(correlated, condition)
 		case len(listParts[*subquery](condition.value)) > 0:
 			withSubqueries = append(withSubqueries, condition)
@@ -45,10 +49,10 @@ func pushFilter(source operator, condition predicate) operator {
 	references := listReferences(condition.value)
 	switch {
 	case !isJoin || joined.kind == fullJoin:
-	case containsAll(joined.left.listColumns(), references):
+	case sliceset.ContainsAll(joined.left.listColumns(), references):
 		return newJoin(joined.kind, pushFilter(joined.left, condition), joined.right, joined.predicates)
 	case joined.kind == leftJoin || isCorrelated(joined.right):
-	case containsAll(joined.right.listColumns(), references):
+	case sliceset.ContainsAll(joined.right.listColumns(), references):
 		return newJoin(innerJoin, joined.left, pushFilter(joined.right, condition), joined.predicates)
 	case condition.value.isPlain():
 		return newJoin(innerJoin, joined.left, joined.right, append(slices.Clip(joined.predicates), condition))

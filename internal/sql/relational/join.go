@@ -1,6 +1,10 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+)
 
 type joinKind string
 
@@ -33,7 +37,7 @@ func (j *join) listColumns() []*column {
 func (j *join) listExpressions() []expression { return listPredicateValues(j.predicates) }
 
 func (j *join) isLateral() bool {
-	return containsAny(j.left.listColumns(), j.right.getNode().outerColumns)
+	return sliceset.ContainsAny(j.left.listColumns(), j.right.getNode().outerColumns)
 }
 
 // chooseKey omits the key of a side that has at most one row for each row of the other.
@@ -59,7 +63,7 @@ func (j *join) equatesKey(side operator, sideKey key) bool {
 		inner, _ := condition.splitEquality(side.listColumns())
 		return inner.getColumn()
 	})
-	return sideKey.isUnique && containsAll(equated, sideKey.columns)
+	return sideKey.isUnique && sliceset.ContainsAll(equated, sideKey.columns)
 }
 
 // combine joins rows, which are rows of side, with the rows of the other side that match restrictions.

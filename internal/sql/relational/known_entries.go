@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // unparsedTypeNames lists the types whose input function does not accept their text.
@@ -15,7 +17,7 @@ func (t *Tree) CanUseEntries() bool {
 	isUnparsed := func(column *column) bool { return slices.Contains(unparsedTypeNames, column.dataType.Name) }
 	isPlainScan := len(t.listScans()) <= 1 && len(t.listKeepers()) == 0 && !t.rows.getNode().hasGroups
 	return t.IsWrite() && !isPlainScan && !isOrdered(t.plan.source) && !t.insertsInImplicitOrder() &&
-		containsAll(known, t.listLocators()) && !slices.ContainsFunc(known, isUnparsed)
+		sliceset.ContainsAll(known, t.listLocators()) && !slices.ContainsFunc(known, isUnparsed)
 }
 
 func (t *Tree) listLocators() []*column {

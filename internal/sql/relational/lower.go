@@ -9,6 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 const (
@@ -240,7 +242,7 @@ func (t *Tree) addKeepers(source, demand operator) (levelCount int) {
 	part, _ := source.(keeper)
 	switch source := source.(type) {
 	case *aggregate:
-		if source.totals == nil && (!isCorrelated(source) || containsAll(demand.listColumns(), source.outerColumns)) {
+		if source.totals == nil && (!isCorrelated(source) || sliceset.ContainsAll(demand.listColumns(), source.outerColumns)) {
 			source.totals = newTotals(source, demand)
 		}
 		if source.totals != nil {

@@ -1,6 +1,10 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+)
 
 // extremumOrders has, for each aggregate that returns the first of its values in some order, that order.
 var extremumOrders = map[string]string{"min": " ASC", "bool_and": " ASC", "every": " ASC", "max": " DESC", "bool_or": " DESC"}
@@ -11,7 +15,7 @@ func (l *lowerer) aggregateGlobally(source operator, calls []aggregateCall) (row
 	var otherCalls []aggregateCall
 	for _, call := range calls {
 		if extremumOrders[call.function] == "" || isCorrelated(source) || len(listDirectInputs(source)) == 0 ||
-			!containsAll(source.listColumns(), listReferences(call.value)) {
+			!sliceset.ContainsAll(source.listColumns(), listReferences(call.value)) {
 			otherCalls = append(otherCalls, call)
 			continue
 		}
@@ -50,7 +54,7 @@ func (l *lowerer) aggregateEarly(source operator, groupColumns []*column, calls 
 	links := mapSlice(joined.predicates, func(condition predicate) *column { return getLinkColumn(condition, members) })
 	values := mapSlice(calls, func(call aggregateCall) expression { return call.value })
 	references := listReferences(values...)
-	needsOnlyMembers := containsAll(members.listColumns(), references) && hasKnownTypes(references) && len(listParts[*tieBreaker](values...)) == 0
+	needsOnlyMembers := sliceset.ContainsAll(members.listColumns(), references) && hasKnownTypes(references) && len(listParts[*tieBreaker](values...)) == 0
 	if !isGroupedByRow(owner, groupColumns) || len(links) == 0 || slices.Contains(links, nil) || !needsOnlyMembers {
 		return newAggregate(source, groupColumns, calls)
 	}
@@ -70,7 +74,7 @@ func (l *lowerer) aggregateEarly(source operator, groupColumns []*column, calls 
 func isGroupedByRow(source operator, groupColumns []*column) bool {
 	table := findFilteredScan(source)
 	return table != nil && table.input.Kind == InputTable && table.input.relation.IsKeyUnique &&
-		containsAll(groupColumns, table.listLocators()) && containsAll(table.columns, groupColumns)
+		sliceset.ContainsAll(groupColumns, table.listLocators()) && sliceset.ContainsAll(table.columns, groupColumns)
 }
 
 // getLinkColumn returns the column of members of which condition matches at most one group, or nil.

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -136,7 +137,7 @@ func (s *scope) lowerAggregateCall(node *pg.FuncCall) expression {
 	}
 	value := current.groupInputs.makePlain(s, converter.lowerCallArguments(converted))
 	references := listReferences(substituteAll(value, current.groupInputs.definitions))
-	if len(references) > 0 && !containsAny(current.inputColumns, references) {
+	if len(references) > 0 && !sliceset.ContainsAny(current.inputColumns, references) {
 		reject("an aggregate of an enclosing query")
 	}
 	call.definition = s.lowerer.columns.define(value)

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -153,7 +154,7 @@ func (f *fromItem) addOtherColumns(sides ...*fromItem) *fromItem {
 // joinLeft filters right by the predicates that do not refer to left.
 func joinLeft(left, right operator, predicates []predicate) operator {
 	refersToLeft := func(condition predicate) bool {
-		return containsAny(left.listColumns(), listReferences(condition.value))
+		return sliceset.ContainsAny(left.listColumns(), listReferences(condition.value))
 	}
 	right = addFilters(right, slices.DeleteFunc(slices.Clone(predicates), refersToLeft))
 	return newJoin(leftJoin, left, right, filterSlice(predicates, refersToLeft))

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // queryPlan is a query before its ORDER BY, its LIMIT and its select list are applied.
@@ -191,7 +193,7 @@ func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, ab
 			lowered.values, listPredicateValues(having), []expression{lowered.order}, listColumnValues(distinctColumns),
 			listValues(outputs.definitions, current.windowInputs.definitions, current.windowCalls))...)
 		dependent := filterSlice(references, func(column *column) bool { return slices.Contains(current.inputColumns, column) })
-		if !containsAll(s.listDeterminedColumns(groupColumns), dependent) {
+		if !sliceset.ContainsAll(s.listDeterminedColumns(groupColumns), dependent) {
 			reject("a reference to a column that neither GROUP BY nor a grouped replica identity determines")
 		}
 		if len(groupColumns) == 0 {
@@ -217,7 +219,7 @@ func (s *scope) lowerBlock(query *pg.SelectStmt, source operator, groupNodes, ab
 func (s *scope) listDeterminedColumns(groupColumns []*column) []*column {
 	determined := groupColumns
 	for _, item := range s.items {
-		if item.scan != nil && item.scan.input.relation.IsKeyUnique && containsAll(groupColumns, item.scan.listLocators()) {
+		if item.scan != nil && item.scan.input.relation.IsKeyUnique && sliceset.ContainsAll(groupColumns, item.scan.listLocators()) {
 			determined = slices.Concat(determined, item.scan.columns)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -246,7 +247,7 @@ func (s *scope) lowerModification(node *pg.Node, table *pg.RangeVar, fromClause 
 		references := listReferences(conjunct.value)
 		if conjunct.value.readsTables() {
 			plan.addTargetInputs(references)
-		} else if containsAny(target.columns, references) {
+		} else if sliceset.ContainsAny(target.columns, references) {
 			condition = append(condition, concatenate(" AND ", conjunct.value)...)
 		}
 	}

@@ -1,6 +1,10 @@
 package relational
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+)
 
 // outerRows is the rows for which a join's other side or a subquery is evaluated.
 type outerRows struct {
@@ -26,7 +30,7 @@ func (o outerRows) listHints(state *State, partner operator, predicates []predic
 	var keyValues []string
 	for _, predicate := range predicates {
 		inner, outer := predicate.splitEquality(partner.listColumns())
-		if inner == nil || !containsAll(o.source.listColumns(), listReferences(outer)) {
+		if inner == nil || !sliceset.ContainsAll(o.source.listColumns(), listReferences(outer)) {
 			continue
 		}
 		link := term{value: inner, operator: predicate.operator, index: len(terms)}
@@ -90,6 +94,6 @@ func mayUseIndex(source operator, conditions []expression) bool {
 	}
 	// The columns of a set operation do not name their inputs.
 	return len(listOperatorsOfType[*setOperation](source)) > 0 || slices.ContainsFunc(listOperatorsOfType[*scan](source), func(table *scan) bool {
-		return containsAny(columns, table.findColumns(slices.Concat(table.input.relation.LeadingColumns, table.input.relation.ExpressionColumns)))
+		return sliceset.ContainsAny(columns, table.findColumns(slices.Concat(table.input.relation.LeadingColumns, table.input.relation.ExpressionColumns)))
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // maxHashedKeys keeps a subquery's keys within the default work_mem. PostgreSQL
@@ -169,7 +171,7 @@ func splitRestrictions(restrictions []restriction, convert func(term) expression
 
 // getValueOver returns the term's value if it needs no column outside columns.
 func (t term) getValueOver(columns []*column) expression {
-	if !containsAll(columns, listReferences(t.value)) {
+	if !sliceset.ContainsAll(columns, listReferences(t.value)) {
 		return nil
 	}
 	return t.value

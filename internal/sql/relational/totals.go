@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // maxTotalledGroups limits the large groups of one aggregate whose totals are kept.
@@ -42,7 +44,7 @@ func newTotals(summary *aggregate, demand operator) *totals {
 	}
 	for _, call := range created.listCalls() {
 		isExact := call.column.dataType.Name == "pg_catalog.int8" || call.column.dataType.Name == numericType.Name
-		isLocal := call.value.isPlain() && containsAll(created.input.listColumns(), listReferences(call.value))
+		isLocal := call.value.isPlain() && sliceset.ContainsAll(created.input.listColumns(), listReferences(call.value))
 		if !isExact || !isLocal || call.isDistinct || !slices.Contains(totalledFunctions, call.function) {
 			return nil
 		}
@@ -235,7 +237,7 @@ func (t *totals) formatAggregate(state *State, restrictions []restriction) selec
 	if len(t.links) > 0 {
 		groups := formatRows(t.groupColumns, t.listGroups(rows)).addPredicates(state, nil, t.links)
 		isKept := "EXISTS (" + groups.formatQuery(nil) + ")"
-		if state.outer.source != nil && containsAll(state.outer.source.listColumns(), summary.outerColumns) {
+		if state.outer.source != nil && sliceset.ContainsAll(state.outer.source.listColumns(), summary.outerColumns) {
 			state = state.withOuterRows(outerRows{selection: state.outer.addConditions("NOT " + isKept), source: state.outer.source})
 		}
 		return uniteSelections(summary.listColumns(),

@@ -2,6 +2,8 @@ package relational
 
 import (
 	"slices"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 // The limits of [transition.divideKeys].
@@ -267,7 +269,7 @@ func (t *transition) listMatchingRows(outer, inner operator, predicates []predic
 	}
 	available := slices.Concat(outer.listColumns(), inner.listColumns())
 	predicates = filterSlice(predicates, func(condition predicate) bool {
-		return len(listParts[*subquery](condition.value)) == 0 && !t.hasChangedParameter(condition.value) && containsAll(available, listReferences(condition.value))
+		return len(listParts[*subquery](condition.value)) == 0 && !t.hasChangedParameter(condition.value) && sliceset.ContainsAll(available, listReferences(condition.value))
 	})
 	return t.mapChange(affected, func(state *State, rows selection) selection {
 		restrictions := outerRows{selection: rows, source: inner}.restrictPartners(state, outer, predicates)
@@ -312,7 +314,7 @@ func (t *transition) hasChangedParameter(expressions ...expression) bool {
 	hasChangedTable := func(call tableCall) bool {
 		return t.tables[call.input.OID].IsUnknown || len(t.tables[call.input.OID].Keys) > 0
 	}
-	if slices.ContainsFunc(listParts[tableCall](expressions...), hasChangedTable) || containsAny(t.changedClockValues, listParts[*clockValue](expressions...)) {
+	if slices.ContainsFunc(listParts[tableCall](expressions...), hasChangedTable) || sliceset.ContainsAny(t.changedClockValues, listParts[*clockValue](expressions...)) {
 		return true
 	}
 	return slices.ContainsFunc(listParts[*subquery](expressions...), func(subquery *subquery) bool {

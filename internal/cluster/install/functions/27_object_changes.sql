@@ -2,7 +2,7 @@
 -- materialized views and advanced sequences. Each has a row in pgland.pending_objects until
 -- the verdict. journal/object-changes.md has the options.
 
--- Lets the execution create tables with table_names. sequence_mode is a footprint.SetvalMode. It writes one row.
+-- Lets the execution create tables with table_names. sequence_mode is a analyzer.SetvalMode. It writes one row.
 CREATE OR REPLACE FUNCTION pgland.allow_object_changes(secret text, table_names name[], sequence_mode text, is_on_branch boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

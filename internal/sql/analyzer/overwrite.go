@@ -1,0 +1,145 @@
+package analyzer
+
+// This file tells package overwrite which columns a file can change, and which of those changes are exempt.
+
+import (
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// isExemptAssignment applies the overwrite rule's test of syntax. conditions are true for each updated row.
+func (a *analyzer) isExemptAssignment(assigned *column, assignment *pg.ResTarget, conditions []*pg.Node, env environment) bool {
+	update := overwrite.Update{
+		Column: assigned.attribute.Column, Conditions: conditions, IsBuiltinCall: a.isLibraryCall,
+		IsOldValue:       func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference) == assigned },
+		IsConstantColumn: func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference).literals != nil },
+	}
+	if len(assignment.Indirection) == 0 {
+		update.Value = syntax.GetAssignedValue(assignment.Val)
+	}
+	return !env.isNested && update.IsExempt()
+}
+
+// isLibraryCall is isBuiltinCall, except that it also accepts an extension's functions. citext overloads replace, for example.
+func (a *analyzer) isLibraryCall(call *pg.FuncCall) bool {
+	return !a.canCall(call, func(function *functionDefinition) bool { return !function.IsBuiltin && function.Extension == "" })
+}
+
+// statementTable identifies the writes of one statement to one root table, apart from those of triggers.
+type statementTable struct {
+	statementIndex int
+	rootOID        uint32
+}
+
+// listStatementIndexes returns the statements whose captured writes cannot be told from those of s.
+func (s *site) listStatementIndexes() (indexes []int) {
+	for _, origin := range s.origins {
+		if s.runsInStatement && origin.Part == footprint.PartChange {
+			indexes = append(indexes, origin.Index)
+		}
+	}
+	return indexes
+}
+
+// listWrittenTables returns the target of an update or a delete, and the tables that inherit from it.
+func (a *analyzer) listWrittenTables(current *write) (tables []*tableDefinition) {
+	switch {
+	case current.operation == operationInsert:
+		return nil
+	case !current.target.table.hasInheritanceChildren():
+		return []*tableDefinition{current.target.table}
+	}
+	for _, leaf := range a.catalog.ListLeaves(current.target.table.OID) {
+		tables = append(tables, a.schema.getTable(leaf.OID))
+	}
+	return slices.DeleteFunc(tables, func(table *tableDefinition) bool { return table == nil })
+}
+
+// listReassignedColumns returns the columns that BEFORE triggers of table can assign during an update.
+func (a *analyzer) listReassignedColumns(current *write, table *tableDefinition) []string {
+	switch {
+	case current.operation != operationUpdate:
+		return nil
+	case sliceset.ContainsAny(current.columns, table.PartitionColumns):
+		return a.listTriggerColumns(table, operationUpdate|operationInsert)
+	}
+	return a.listTriggerColumns(table, operationUpdate)
+}
+
+// findNestedWriters returns the set of statements that can write through a function or a rule.
+func (a *analyzer) findNestedWriters() map[int]bool {
+	isWriter := map[*site]bool{}
+	for _, current := range a.writes {
+		if current.isNested && current.target.kind != accessCascade {
+			isWriter[current.target.site] = true
+		}
+	}
+	hasNestedWriter := map[int]bool{}
+	for _, current := range a.sites {
+		for _, index := range current.listStatementIndexes() {
+			hasNestedWriter[index] = hasNestedWriter[index] || current.runsHiddenCode || isWriter[current]
+		}
+	}
+	return hasNestedWriter
+}
+
+// findExemptions returns the columns for which every write of a statement is exempt.
+func (a *analyzer) findExemptions() map[statementTable]overwrite.Exemption {
+	hasNestedWriter := a.findNestedWriters()
+	exemptColumns := map[statementTable][]string{}
+	otherColumns := map[statementTable][]string{}
+	hasDelete := map[statementTable]bool{}
+	for _, current := range a.writes {
+		for _, table := range a.listWrittenTables(current) {
+			triggerColumns := a.listReassignedColumns(current, table)
+			for _, index := range current.target.site.listStatementIndexes() {
+				key := statementTable{index, table.RootOID}
+				exemptColumns[key] = sliceset.Add(exemptColumns[key], current.exemptColumns...)
+				otherColumns[key] = sliceset.Add(otherColumns[key], slices.Concat(sliceset.Subtract(current.columns, current.exemptColumns), triggerColumns)...)
+				hasDelete[key] = hasDelete[key] || current.operation == operationDelete && !current.isMove
+			}
+		}
+	}
+	maps.DeleteFunc(exemptColumns, func(key statementTable, _ []string) bool { return hasNestedWriter[key.statementIndex] })
+	exemptions := map[statementTable]overwrite.Exemption{}
+	for key, names := range exemptColumns {
+		exemptions[key] = overwrite.Exemption{Columns: sliceset.Subtract(names, otherColumns[key]), CoversMoves: !hasDelete[key]}
+	}
+	return exemptions
+}
+
+func (a *analyzer) describeOverwrites() overwrite.Analysis {
+	analysis := overwrite.Analysis{Tables: map[string]overwrite.TableAnalysis{}}
+	analysis.HasHiddenWrites = slices.ContainsFunc(a.sites, func(current *site) bool {
+		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)
+	})
+	exemptions := a.findExemptions()
+	for _, current := range a.writes {
+		for _, table := range a.listWrittenTables(current) {
+			names := sliceset.Add(current.columns, a.listReassignedColumns(current, table)...)
+			if current.operation == operationDelete {
+				names = table.ListColumnNames()
+			} else if !current.isNested {
+				names = sliceset.Subtract(names, exemptions[statementTable{current.target.site.origins[0].Index, table.RootOID}].Columns)
+			}
+			rootName := a.catalog.GetRoot(table.OID).QualifiedName
+			analysis.Tables[rootName] = overwrite.TableAnalysis{
+				ComparedColumns: sliceset.Add(analysis.Tables[rootName].ComparedColumns, names...), Exemptions: map[int]overwrite.Exemption{},
+			}
+		}
+	}
+	for key, exemption := range exemptions {
+		analysis.Tables[a.catalog.GetTable(key.rootOID).QualifiedName].Exemptions[key.statementIndex] = exemption
+	}
+	return analysis
+}
+
+// InTrigger takes the place of a statement's index for a write of a trigger.
+const InTrigger = -1
