@@ -169,3 +169,40 @@ func TestStoppedMigrationKeepsItsLandedPartsAndRemovesTheRest(t *testing.T) {
 	require.Zero(t, h.queryInteger("SELECT "+leftoverCountSQL))
 	require.EqualValues(t, 1, h.queryInteger("SELECT count(*) FROM pg_index WHERE indrelid = 'wallets'::regclass"))
 }
+
+func TestMigrationLandsSeveralDataChangesBesideNewRows(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	const source = `-- pgland:migration
+CREATE TABLE ranks (id int PRIMARY KEY);
+INSERT INTO ranks VALUES (1), (2);
+ALTER TABLE wallets ADD rank_id int NOT NULL DEFAULT 1 REFERENCES ranks, ADD tier text, ALTER tier SET DEFAULT 'basic';
+UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100;`
+	rehearsed := h.rehearseAfter("", source)
+	require.Len(t, rehearsed.Rehearsal.MigrationParts, 5)
+	require.EqualValues(t, 102, rehearsed.Rehearsal.Result.CountWrites())
+	// The new row gets the added columns' defaults, which the second change replaces.
+	h.execute("INSERT INTO wallets (id) VALUES (0)")
+	h.landWithReason(rehearsed.ID, "")
+	require.EqualValues(t, 101, h.queryInteger("SELECT count(*) FROM wallets WHERE rank_id = 2 AND tier = 'gold'"))
+
+	// A value that a customer has chosen is protected, and each change has its own drift limit.
+	id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD level text DEFAULT 'low';\nUPDATE wallets SET level = 'high' WHERE id <= 100;").ID
+	h.restartServer("schema_step_after_commit=kill")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForFailpoint()
+	h.execute("INSERT INTO wallets (id, level) VALUES (-1, 'chosen')")
+	h.startServer(h.Servers[0])
+	h.landWithReason(id, model.ReasonOverwrite)
+	id = h.rehearseAfter("", "-- pgland:migration\nUPDATE wallets SET points = points + 1;\nCREATE INDEX ON ranks (id);\nUPDATE ranks SET id = id;").ID
+	h.execute("INSERT INTO ranks VALUES (3), (4), (5)")
+	require.Equal(t, 2, h.landWithReason(id, model.ReasonDrift).Series.LandedPartCount)
+
+	refused, err := h.api.Rehearse(h.ctx, client.Submission{
+		Source: "-- pgland:migration\nSELECT set_config('app.actor', 'fix', false);\nCREATE INDEX ON ranks (id);\nUPDATE ranks SET id = id;",
+	}, nil)
+	require.NoError(t, err)
+	require.Contains(t, refused.Verdict.Refusal.Message, "can change a setting")
+}

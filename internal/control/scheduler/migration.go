@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/schemastep"
 	"github.com/pgland/pgland/model"
 )
@@ -79,7 +81,8 @@ func (j *migrationJob) addNextPart(ctx context.Context, landed store.Part, descr
 		if err != nil {
 			return err
 		}
-		part.Source = file.Migration.ChangeSource
+		earlierChanges := slices.DeleteFunc(slices.Clone(j.parts[:landed.Number]), func(earlier *schemastep.Step) bool { return earlier != nil })
+		part.Source = file.Migration.ListChangeSources()[len(earlierChanges)]
 	} else {
 		encoded, err := json.Marshal(step)
 		if err != nil {
@@ -114,16 +117,41 @@ func (j *migrationJob) refuseMigration(ctx context.Context, part store.Part) err
 
 // applyMigrationLimits measures the drift and the overwrites of a migration's data change from the rehearsal that was approved.
 func (j *landingJob) applyMigrationLimits(ctx context.Context, request *landing.Request) error {
-	approved, err := j.loadSeriesRehearsal(ctx, j.SeriesID)
+	approved, err := j.loadApprovedChange(ctx)
 	if err != nil {
 		return err
 	}
 	hasAllRows := request.AuthorResult.HasAllRows
-	request.AuthorResult = approved.result
+	request.AuthorResult = approved.Result
 	request.AuthorResult.HasAllRows = hasAllRows
 	request.AuthorEvidence = new(*request.AuthorEvidence)
-	request.AuthorEvidence.Baseline = approved.baseline
+	request.AuthorEvidence.Baseline = approved.Baseline
 	return nil
+}
+
+// loadApprovedChange returns what the migration's rehearsal has recorded for the job's part.
+func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, error) {
+	stored, err := j.Store.GetRehearsal(ctx, j.SeriesID, 1)
+	if err != nil {
+		return rehearsedChange{}, err
+	}
+	var several struct {
+		Changes map[int]rehearsedChange `json:"migration_changes"`
+	}
+	err = json.Unmarshal(stored.Evidence, &several)
+	if err != nil {
+		return rehearsedChange{}, err
+	}
+	if several.Changes == nil {
+		evidence, err := rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
+		return rehearsedChange{Result: stored.Report.Result, Baseline: evidence.Baseline}, err
+	}
+	parts, err := j.Store.ListCurrentParts(ctx, j.SeriesID)
+	index := slices.IndexFunc(parts, func(part store.Part) bool { return part.ID == j.ProposalID })
+	if index < 0 {
+		return rehearsedChange{}, cmp.Or(err, store.ErrLeaseLost)
+	}
+	return several.Changes[parts[index].Number], nil
 }
 
 // isKeyRangePart reports whether job is a part of a series that has a range of keys.

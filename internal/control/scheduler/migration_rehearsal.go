@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/migration"
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -21,74 +24,131 @@ import (
 
 // migrationEvidence is the stored evidence of a migration's rehearsal.
 type migrationEvidence struct {
+	// Evidence is that of the first data change.
 	rehearsal.Evidence
-	// Parts has nil for the data change.
+	// Parts has nil for a data change.
 	Parts []*schemastep.Step `json:"migration_parts"`
+	// Changes is by the part's number. It is nil unless the file has several data changes.
+	Changes map[int]rehearsedChange `json:"migration_changes,omitempty"`
 }
 
-func (e *migrationEvidence) addSteps(steps []schemastep.Step) {
-	for index := range steps {
-		e.Parts = append(e.Parts, &steps[index])
-	}
+// rehearsedChange is what the drift limit and the overwrite rule compare a data change with.
+type rehearsedChange struct {
+	Result   model.Result       `json:"result"`
+	Baseline overwrite.Baseline `json:"baseline"`
 }
 
-// rehearseMigration commits the parts of file on the branch, in their order.
+// migrationRehearsal commits the parts of a file on the branch, in their order.
+type migrationRehearsal struct {
+	*rehearser
+	request  rehearsalRequest
+	schema   *migration.Rehearser
+	update   store.Update
+	evidence migrationEvidence
+	parts    []model.MigrationPart
+}
+
 func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequest, connConfig *pgx.ConnConfig, file *proposal.File) (store.Update, error) {
-	schema := &migration.Rehearser{Config: connConfig, Role: request.Job.Role, ProposalID: request.Job.ProposalID}
-	steps, err := schema.Apply(ctx, file.Migration.Before)
-	if err != nil {
-		return store.Update{}, err
-	}
-	var evidence migrationEvidence
-	evidence.addSteps(steps)
-	update := store.Update{State: model.StateRehearsed, RehearsedTimeout: s.Config.RehearsedTimeout.Duration(), Rehearsal: &store.Rehearsal{
+	r := &migrationRehearsal{rehearser: s, request: request, schema: &migration.Rehearser{Config: connConfig, Role: request.Job.Role, ProposalID: request.Job.ProposalID}}
+	r.update = store.Update{State: model.StateRehearsed, RehearsedTimeout: s.Config.RehearsedTimeout.Duration(), Rehearsal: &store.Rehearsal{
 		EvidenceFormat: rehearsal.EvidenceFormat, TableOIDs: map[string]uint32{},
 		Report: model.Rehearsal{
 			BranchPoint: request.Branch.Response.Point, BranchHost: request.Branch.Host, ReadTables: []string{}, AppliedProposalIDs: request.AppliedIDs,
 			Result: model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{}},
 		},
 	}}
-	if file.Migration.ChangeSource != "" {
-		update, evidence.Evidence, err = s.rehearseMigrationChange(ctx, request, connConfig, file.Migration)
-		if err != nil {
+	if len(file.Migration.ListChangeSources()) > 1 {
+		r.evidence.Changes = map[int]rehearsedChange{}
+	}
+	for index := 0; index < len(file.Migration.Sections) && r.update.Refusal == nil; index++ {
+		err := r.rehearseSection(ctx, file.Migration.Sections[index:])
+		refusal, isRefusal := errors.AsType[*model.Refusal](err)
+		if isRefusal && index > 0 { // The report has the rows of the earlier data changes.
+			r.update.Refusal = refusal
+		} else if err != nil {
 			return store.Update{}, err
 		}
-		evidence.Parts = append(evidence.Parts, nil)
-		update.Refusal = cmp.Or(update.Refusal, schema.CheckOverwrites(evidence.Baseline.ListRisks()))
 	}
-	if update.Refusal == nil {
-		steps, err = schema.Apply(ctx, file.Migration.After)
-		update.Refusal, _ = errors.AsType[*model.Refusal](err)
-		if err != nil && update.Refusal == nil {
-			return store.Update{}, err
-		}
-		evidence.addSteps(steps)
-	}
-	report := &update.Rehearsal.Report
+	report := &r.update.Rehearsal.Report
 	report.Result.Notes = file.Notes
-	for _, table := range schema.ChangedTables {
+	report.MigrationParts = r.parts
+	for _, table := range r.schema.ChangedTables {
 		report.Result.Objects = append(report.Result.Objects, model.ObjectChange{Kind: model.ObjectSchemaStep, Name: table})
 	}
-	for _, step := range evidence.Parts {
-		part := model.MigrationPart{Line: file.Migration.ChangeLine, Description: "the data change", IsChange: true}
-		if step != nil {
-			part = model.MigrationPart{Line: step.Line, Description: step.Description, Statements: step.ListStatements()}
-		}
-		report.MigrationParts = append(report.MigrationParts, part)
-	}
-	update.Rehearsal.Evidence, err = json.Marshal(evidence)
-	return update, err
+	var err error
+	r.update.Rehearsal.Evidence, err = json.Marshal(r.evidence)
+	return r.update, err
 }
 
-// rehearseMigrationChange commits the data change on the branch if schema statements follow it.
-func (s *rehearser) rehearseMigrationChange(
-	ctx context.Context, request rehearsalRequest, connConfig *pgx.ConnConfig, parsed *proposal.Migration,
-) (store.Update, rehearsal.Evidence, error) {
-	file, err := parseSource(parsed.ChangeSource)
+// rehearseSection rehearses the first of sections, which are those that remain.
+func (r *migrationRehearsal) rehearseSection(ctx context.Context, sections []proposal.MigrationSection) error {
+	section := sections[0]
+	steps, err := r.schema.Apply(ctx, section.SchemaStatements)
+	for _, step := range steps {
+		r.evidence.Parts = append(r.evidence.Parts, &step)
+		r.parts = append(r.parts, model.MigrationPart{Line: step.Line, Description: step.Description, Statements: step.ListStatements()})
+	}
+	if err != nil || section.ChangeSource == "" {
+		return err
+	}
+	update, evidence, err := r.rehearseChange(ctx, section.ChangeSource, sections[1:])
+	if err != nil {
+		return err
+	}
+	update.Refusal = cmp.Or(update.Refusal, r.schema.CheckOverwrites(evidence.Baseline.ListRisks()))
+	isFirst := !slices.Contains(r.evidence.Parts, nil)
+	r.evidence.Parts = append(r.evidence.Parts, nil)
+	r.parts = append(r.parts, model.MigrationPart{Line: section.ChangeLine, Description: "the data change", IsChange: true})
+	if r.evidence.Changes != nil {
+		r.evidence.Changes[len(r.parts)] = rehearsedChange{Result: update.Rehearsal.Report.Result, Baseline: evidence.Baseline}
+		evidence.Baseline = nil
+	}
+	if isFirst {
+		r.update = update
+		r.evidence.Evidence = evidence
+	} else {
+		r.update.Refusal = update.Refusal
+		mergeRehearsal(r.update.Rehearsal, update.Rehearsal)
+	}
+	return nil
+}
+
+// mergeRehearsal adds the rehearsal of a later data change to total. It modifies no slice of total.
+func mergeRehearsal(total, later *store.Rehearsal) {
+	result := &total.Report.Result
+	result.Tables = slices.Clone(result.Tables)
+	for _, table := range later.Report.Result.Tables {
+		index := slices.IndexFunc(result.Tables, func(earlier model.TableResult) bool { return earlier.Table == table.Table })
+		if index < 0 {
+			result.Tables = append(result.Tables, table)
+			continue
+		}
+		// The samples stay those of the first change, because the table's columns can differ.
+		result.Tables[index].Inserted += table.Inserted
+		result.Tables[index].Updated += table.Updated
+		result.Tables[index].Deleted += table.Deleted
+	}
+	result.Objects = slices.Concat(result.Objects, later.Report.Result.Objects)
+	result.DurationMilliseconds += later.Report.Result.DurationMilliseconds
+	result.HasAllRows = false
+	total.RowLog = nil
+	total.Report.ReadTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(total.Report.ReadTables, later.Report.ReadTables))))
+	total.Report.OverwriteRisks = slices.Concat(total.Report.OverwriteRisks, later.Report.OverwriteRisks)
+	if total.Report.Plan == nil || total.Report.Plan.Risk == nil && later.Report.Plan != nil && later.Report.Plan.Chance < total.Report.Plan.Chance {
+		total.Report.Plan = later.Report.Plan
+	}
+	total.ObjectOIDs = slices.Concat(total.ObjectOIDs, later.ObjectOIDs)
+	total.HasUnknownRelations = total.HasUnknownRelations || later.HasUnknownRelations
+	maps.Copy(total.TableOIDs, later.TableOIDs)
+}
+
+// rehearseChange commits the data change in source on the branch, unless laterSections is empty.
+func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, laterSections []proposal.MigrationSection) (store.Update, rehearsal.Evidence, error) {
+	file, err := parseSource(source)
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err
 	}
-	session, err := execution.Connect(ctx, connConfig, request.Job.Role, "pgland_rehearsal")
+	session, err := execution.Connect(ctx, r.schema.Config, r.request.Job.Role, "pgland_rehearsal")
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err
 	}
@@ -99,9 +159,9 @@ func (s *rehearser) rehearseMigrationChange(
 	}
 	isCommitted := false
 	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
-		ValidateEffect: s.Effects.ValidateEffect,
+		ValidateEffect: r.Effects.ValidateEffect,
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
-			isCommitted = len(parsed.After) > 0 && rehearsed.FailedCheck == nil
+			isCommitted = len(laterSections) > 0 && rehearsed.FailedCheck == nil
 			if !isCommitted {
 				return nil
 			}
@@ -111,13 +171,19 @@ func (s *rehearser) rehearseMigrationChange(
 			return replay.Transaction.Send(ctx, batch)
 		},
 	})
-	if err == nil && !isCommitted && len(parsed.After) > 0 && rehearsed.FailedCheck == nil {
-		err = fmt.Errorf("a second execution of the data change of proposal %s failed", request.Job.ProposalID)
+	if err == nil && !isCommitted && len(laterSections) > 0 && rehearsed.FailedCheck == nil {
+		err = fmt.Errorf("a second execution of the data change of proposal %s failed", r.request.Job.ProposalID)
+	}
+	if err == nil && len(laterSections) > 0 && laterSections[0].ChangeSource != "" {
+		err = migration.CheckSessionState(file, rehearsed.Evidence.Footprint)
+	}
+	if err == nil {
+		err = r.schema.MarkDefaults(ctx, session.GetConnection(), rehearsed.Evidence.Baseline)
 	}
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err
 	}
-	update, err := s.buildRehearsalUpdate(ctx, request.Job, request.AppliedIDs, session, rehearsed, request.Branch)
+	update, err := r.buildRehearsalUpdate(ctx, r.request.Job, r.request.AppliedIDs, session, rehearsed, r.request.Branch)
 	update.ReadAccess = nil // The new tables have other OIDs on the primary.
 	return update, rehearsed.Evidence, err
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/pgland/pgland/internal/control/store"
@@ -16,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/series"
+	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
@@ -75,12 +77,17 @@ func (s *rehearser) predictJobPlan(ctx context.Context, job store.Job, session *
 	return predicted, refusal, nil
 }
 
-// offerSeries extends the hint of refusal if the file could be a series. Both arguments may be nil.
+// offerSeries makes the hint of refusal suggest a series if, and only if, the file could be one. Both arguments may be nil.
 func offerSeries(refusal *model.Refusal, predicted *model.Plan) {
-	hasNoPlan := refusal != nil && (refusal.Reason == model.ReasonContention || refusal.Reason == model.ReasonUnsupported)
-	if hasNoPlan && predicted != nil && predicted.BatchTable != "" {
-		refusal.Hint += " If the change need not be atomic, add `-- pgland:batch " + predicted.BatchTable + "` to land it as a series of small parts."
+	if refusal == nil || refusal.Reason != model.ReasonContention && refusal.Reason != model.ReasonUnsupported {
+		return
 	}
+	if predicted == nil || predicted.BatchTable == "" {
+		refusal.Hint = strings.Replace(refusal.Hint, obstacle.UseRanges, "If it need not be atomic, submit it as several proposals, each for fewer rows.", 1)
+		return
+	}
+	offer := "If the change need not be atomic, add `-- pgland:batch " + predicted.BatchTable + "` to land it as a series of small parts."
+	refusal.Hint = strings.TrimSpace(strings.TrimSpace(strings.Replace(refusal.Hint, obstacle.UseRanges, "", 1)) + " " + offer)
 }
 
 // seriesRehearsal is what the landings of parts need from the rehearsal that was approved.

@@ -64,6 +64,36 @@ var realFiles = []string{
 	ALTER TABLE ledger ALTER note SET NOT NULL, ADD CHECK (amount > 0), ADD FOREIGN KEY (account_id) REFERENCES accounts, ADD UNIQUE (day, amount);
 	CREATE INDEX ON ledger (account_id);
 	ALTER TABLE events ADD day int, ADD FOREIGN KEY (id, day) REFERENCES ledger;`,
+	`DROP TABLE IF EXISTS terms;
+	CREATE SEQUENCE term_numbers;
+	CREATE TABLE terms (id int PRIMARY KEY DEFAULT nextval('term_numbers'), code varchar(5) UNIQUE, use_count int NOT NULL DEFAULT 0);
+	ALTER SEQUENCE term_numbers OWNED BY terms.id;
+	INSERT INTO terms (code) SELECT DISTINCT kind FROM accounts ORDER BY 1;
+	ALTER TABLE accounts ADD term_id int REFERENCES terms;
+	CREATE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS $$
+	  BEGIN UPDATE terms SET use_count = use_count + 1 WHERE id = NEW.term_id; RETURN NULL; END $$;
+	DROP TRIGGER IF EXISTS count_use ON accounts;
+	CREATE TRIGGER count_use AFTER UPDATE OF term_id ON accounts FOR EACH ROW EXECUTE FUNCTION count_use();
+	UPDATE accounts SET term_id = t.id FROM terms t WHERE code = kind;
+	ALTER TABLE terms ALTER code TYPE varchar(20), ALTER code SET STATISTICS 500;
+	UPDATE terms SET code = code || ' (renamed)';
+	CREATE VIEW used_terms AS SELECT id FROM terms WHERE use_count > 0;`,
+	`ALTER TABLE terms RENAME code TO label;
+	ALTER INDEX terms_code_key RENAME TO terms_label_key;
+	ALTER TYPE cause RENAME VALUE 'error' TO 'mistake';
+	CREATE OR REPLACE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+	CREATE OR REPLACE VIEW used_terms AS SELECT id, label FROM terms;
+	CREATE FUNCTION shorten(text) RETURNS text IMMUTABLE RETURN left($1, 3);
+	UPDATE terms SET label = shorten(label);
+	DROP FUNCTION shorten;
+	DROP VIEW used_terms;
+	DROP TRIGGER count_use ON accounts;
+	DROP INDEX CONCURRENTLY refunds_once;
+	DROP INDEX IF EXISTS ledger_account_id_idx, missing;
+	ALTER TABLE terms DROP CONSTRAINT terms_label_key;
+	ALTER TABLE accounts DROP CONSTRAINT accounts_term_id_fkey, ADD FOREIGN KEY (term_id) REFERENCES terms ON DELETE SET NULL;
+	CREATE SCHEMA archive;
+	CREATE DOMAIN archive.amount AS int CHECK (VALUE >= 0);`,
 	`SET search_path = "Other";
 	ALTER TABLE "Odd ""name""" ADD PRIMARY KEY ("select"), ADD "x y" int REFERENCES public.plans;
 	UPDATE "Odd ""name""" SET "x y" = 1;

@@ -1,7 +1,7 @@
 // Package migration rehearses and lands the schema steps of a file with a migration directive.
 //
-// A migration is a series whose parts are fixed by its rehearsal: schema steps, and at most one data
-// change, which is an ordinary proposal.
+// A migration is a series whose parts are fixed by its rehearsal: schema steps, and data
+// changes, each of which is an ordinary proposal.
 //
 // Invariants:
 //

@@ -95,7 +95,7 @@ func (f *fixture) parseMigration(sql string) *proposal.Migration {
 // planStep returns the only step of sql.
 func (f *fixture) planStep(sql string) schemastep.Step {
 	f.t.Helper()
-	steps, err := f.newRehearser().Apply(f.t.Context(), f.parseMigration(sql).Before)
+	steps, err := f.newRehearser().Apply(f.t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
 	require.NoError(f.t, err)
 	require.Len(f.t, steps, 1)
 	return steps[0]
@@ -120,17 +120,15 @@ func (f *fixture) landMigration(sql string) (steps []schemastep.Step) {
 	f.t.Helper()
 	parsed := f.parseMigration(sql)
 	rehearser := f.newRehearser()
-	for index, statements := range [][]schemastep.Statement{parsed.Before, parsed.After} {
-		if index == 1 {
-			runPsql(f.t, f.branch, parsed.ChangeSource)
-			runPsql(f.t, f.primary, parsed.ChangeSource)
-		}
-		planned, err := rehearser.Apply(f.t.Context(), statements)
+	for _, section := range parsed.Sections {
+		planned, err := rehearser.Apply(f.t.Context(), section.SchemaStatements)
 		require.NoError(f.t, err, sql)
 		for _, step := range planned {
 			require.NoError(f.t, f.lander.Land(f.t.Context(), f.newRequest(step)), sql)
 		}
 		steps = append(steps, planned...)
+		runPsql(f.t, f.branch, section.ChangeSource)
+		runPsql(f.t, f.primary, section.ChangeSource)
 	}
 	return steps
 }

@@ -33,12 +33,15 @@ func TestRehearsalRefusesAStatementWithItsLine(t *testing.T) {
 		`ALTER TABLE accounts ADD token uuid DEFAULT gen_random_uuid()`: "volatile function gen_random_uuid",
 		`ALTER TABLE accounts ADD level positive DEFAULT 1`:             "would rewrite the table public.accounts",
 		`ALTER TABLE plans DROP CONSTRAINT plans_pkey`:                  "would remove plans_pkey",
+		`ALTER TABLE accounts ALTER balance TYPE bigint`:                "would rewrite the table public.accounts",
+		`ALTER TABLE accounts ALTER kind TYPE text`:                     "while it verifies a constraint",
+		`DROP TABLE IF EXISTS events`:                                   "would remove public.events",
 		`GRANT SELECT ON accounts TO PUBLIC`:                            "privileges on public.accounts",
 		`GRANT SELECT (balance) ON accounts TO PUBLIC`:                  "privileges on balance of public.accounts",
 		`ALTER TABLE foreign_owned ADD note text`:                       "must be owner",
 		`ALTER TABLE accounts ADD CHECK (balance < 0)`:                  "is violated by some row",
 	} {
-		_, err := f.newRehearser().Apply(t.Context(), f.parseMigration("\n"+sql).Before)
+		_, err := f.newRehearser().Apply(t.Context(), f.parseMigration("\n" + sql).Sections[0].SchemaStatements)
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
 		require.True(t, isRefusal, "%s: %v", sql, err)
 		require.Contains(t, refusal.Message, message)
@@ -55,9 +58,9 @@ func TestRehearsalRefusesStepsThatDifferFromTheStatement(t *testing.T) {
 		  IF TG_TAG = 'CREATE INDEX' THEN DELETE FROM public.events; END IF;
 		END $$ SECURITY DEFINER;
 		CREATE EVENT TRIGGER react ON ddl_command_end EXECUTE FUNCTION react()`)
-	_, err := f.newRehearser().Apply(t.Context(), f.parseMigration(`ALTER TABLE accounts ADD CHECK (balance > 0)`).Before)
+	_, err := f.newRehearser().Apply(t.Context(), f.parseMigration(`ALTER TABLE accounts ADD CHECK (balance > 0)`).Sections[0].SchemaStatements)
 	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "another schema: name of public.plans")
-	_, err = f.newRehearser().Apply(t.Context(), f.parseMigration(`CREATE INDEX ON accounts (balance)`).Before)
+	_, err = f.newRehearser().Apply(t.Context(), f.parseMigration(`CREATE INDEX ON accounts (balance)`).Sections[0].SchemaStatements)
 	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "it writes rows")
 }
 
@@ -66,7 +69,7 @@ func TestFencedStatementsScanNoTable(t *testing.T) {
 	steps, err := f.newRehearser().Apply(t.Context(), f.parseMigration(`
 		ALTER TABLE accounts ADD code int UNIQUE CHECK (code > 0) REFERENCES plans, ALTER balance SET NOT NULL;
 		ALTER TABLE ledger ADD PRIMARY KEY (id, day), ADD FOREIGN KEY (account_id) REFERENCES accounts, ADD CHECK (amount > 0);
-		CREATE INDEX ON ledger (amount)`).Before)
+		CREATE INDEX ON ledger (amount)`).Sections[0].SchemaStatements)
 	require.NoError(t, err)
 	const countScansSQL = `SELECT sum(seq_scan + coalesce(idx_scan, 0))::int FROM pg_stat_xact_user_tables WHERE schemaname = 'public'`
 	runTransaction := func(statements []string) {
@@ -184,4 +187,18 @@ func TestOnlyANewRunnerSessionCanBecomeASchemaSession(t *testing.T) {
 	pgtest.Execute(t, runner, `BEGIN; SELECT pg_current_xact_id()`)
 	_, err = runner.Exec(t.Context(), `SELECT pgland.begin_schema_session($1)`, "secret")
 	require.Equal(t, pgerrcode.InsufficientPrivilege, sqlstate.GetCode(err))
+}
+
+func TestSchemaSessionRunsNoFunctionOfTheFile(t *testing.T) {
+	f := newFixture(t)
+	runPsql(t, f.branch, `CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE INDEX ON plans (fold(name))`)
+	const definition = "CREATE OR REPLACE FUNCTION score(accounts) RETURNS int IMMUTABLE RETURN 1;\n"
+	for sql, message := range map[string]string{
+		`CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN upper($1)`: "index plans_fold_idx relies on",
+		definition + `CREATE INDEX ON accounts ((accounts.score))`:                      "would evaluate score",
+		definition + `ALTER TABLE plans ADD CHECK (fold(name) <> '')`:                   "would evaluate fold",
+	} {
+		_, err := f.newRehearser().Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
+		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, message)
+	}
 }

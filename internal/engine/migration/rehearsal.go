@@ -6,15 +6,21 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/sql/schemastep"
 	"github.com/pgland/pgland/model"
 )
 
-// countRowWritesSQL counts the transaction's writes of the application's rows, and those that the session has not reported yet.
-const countRowWritesSQL = `SELECT coalesce(sum(n_tup_ins + n_tup_upd + n_tup_del), 0)::bigint FROM pg_catalog.pg_stat_xact_user_tables WHERE pgland.is_user_schema(schemaname)`
+// countAccessesSQL counts the transaction's row writes and scans of the application's tables, and those that the session has not reported yet.
+const countAccessesSQL = `SELECT coalesce(sum(n_tup_ins + n_tup_upd + n_tup_del), 0)::bigint, coalesce(sum(seq_scan + coalesce(idx_scan, 0)), 0)::bigint
+	FROM pg_catalog.pg_stat_xact_user_tables WHERE pgland.is_user_schema(schemaname)`
+
+// typeChangeTimeoutSQL ends a change of a column's type that does more than update the catalog, before it has copied a large table.
+const typeChangeTimeoutSQL = `SET LOCAL statement_timeout = '20s'`
 
 // Rehearser commits the schema statements of one file on a branch.
 type Rehearser struct {
@@ -28,6 +34,11 @@ type Rehearser struct {
 
 	// unrepeatableColumns have another value in the existing rows of the primary than in those of the branch.
 	unrepeatableColumns []addedColumn
+
+	// addedColumns are those that the file has added to existing tables.
+	addedColumns []addedColumn
+	// hasDefinedFunction is true after a CREATE FUNCTION or CREATE PROCEDURE.
+	hasDefinedFunction bool
 
 	initial        []schemastep.Object
 	statementCount int
@@ -54,7 +65,7 @@ func (r *Rehearser) Apply(ctx context.Context, statements []schemastep.Statement
 }
 
 func (r *Rehearser) applyStatement(ctx context.Context, current *session, statement schemastep.Statement) ([]schemastep.Step, error) {
-	observation, err := observeStatement(ctx, current, statement)
+	observation, err := r.observeStatement(ctx, current, statement)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +102,7 @@ func (r *Rehearser) applyStatement(ctx context.Context, current *session, statem
 	if difference != "" {
 		return nil, newStatementRefusal(statement, errors.New("its online steps give another schema: "+difference))
 	}
-	err = r.addUnrepeatableColumns(ctx, current, statement.Line, schemastep.ListUnrepeatableColumns(observation.After, actual))
+	err = r.trackColumns(ctx, current, statement, observation, actual)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +114,7 @@ func (r *Rehearser) applyStatement(ctx context.Context, current *session, statem
 }
 
 // observeStatement executes statement as written, and rolls it back.
-func observeStatement(ctx context.Context, current *session, statement schemastep.Statement) (observation schemastep.Observation, err error) {
+func (r *Rehearser) observeStatement(ctx context.Context, current *session, statement schemastep.Statement) (observation schemastep.Observation, err error) {
 	sql, tree, err := schemastep.FormatReference(statement)
 	if err == nil {
 		err = current.execute(ctx, statement.Settings...)
@@ -112,23 +123,33 @@ func observeStatement(ctx context.Context, current *session, statement schemaste
 		err = refuseVolatileCalls(ctx, current, statement, tree)
 	}
 	if err == nil {
+		err = r.checkFunctions(ctx, current, statement, tree)
+	}
+	if err == nil {
 		observation.Before, err = listObjects(ctx, current)
 	}
 	if err != nil {
 		return observation, err
 	}
 	defer current.Rollback(ctx)
-	var writeCountBefore, writeCountAfter int64
+	var writeCountBefore, writeCountAfter, scanCountBefore, scanCountAfter int64
 	batch := &pgx.Batch{}
 	batch.Queue(`BEGIN`)
-	batch.Queue(`SELECT coalesce(pg_catalog.to_regclass(nullif($1, ''))::pg_catalog.oid, 0), (`+countRowWritesSQL+`)`, schemastep.FormatRelation(schemastep.GetRelation(tree))).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&observation.TableOID, &writeCountBefore) })
+	batch.Queue(`SELECT coalesce(pg_catalog.to_regclass(nullif($1, ''))::pg_catalog.oid, 0), * FROM (`+countAccessesSQL+`) counts`, schemastep.FormatRelation(schemastep.GetRelation(tree))).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&observation.TableOID, &writeCountBefore, &scanCountBefore) })
+	if schemastep.ChangesType(tree) {
+		batch.Queue(typeChangeTimeoutSQL)
+	}
 	batch.Queue(sql)
-	batch.Queue(countRowWritesSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&writeCountAfter) })
+	batch.Queue(countAccessesSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&writeCountAfter, &scanCountAfter) })
 	err = current.GetConnection().SendBatch(ctx, batch).Close()
+	if schemastep.ChangesType(tree) && sqlstate.GetCode(err) == pgerrcode.QueryCanceled && ctx.Err() == nil {
+		err = newStatementRefusal(statement, errors.New("it would rewrite or scan the table"))
+	}
 	if err != nil {
 		return observation, err
 	}
+	observation.HasScanned = scanCountAfter != scanCountBefore
 	observation.After, err = listObjects(ctx, current)
 	if err == nil && writeCountAfter != writeCountBefore {
 		err = newStatementRefusal(statement, errors.New("it writes rows, as through an event trigger, and only the data change may"))
@@ -159,6 +180,6 @@ func listObjects(ctx context.Context, current *session) ([]schemastep.Object, er
 func newStatementRefusal(statement schemastep.Statement, cause error) *model.Refusal {
 	return &model.Refusal{
 		Reason: model.ReasonUnsupported, Line: statement.Line, Message: "the schema statement cannot be part of a migration: " + cause.Error(),
-		Hint: "Rewrite that statement, or run it with your migration tool.",
+		Hint: "Delete that statement, and run it with your migration tool. Instead of a rewrite, you can add a column and fill it in the data change.",
 	}
 }

@@ -42,6 +42,8 @@ type ColumnBaseline struct {
 	HasPartialAmounts bool `json:"has_partial_amounts,omitempty"`
 	// HasOmittedValue is true if an omitted row had an old value other than NULL.
 	HasOmittedValue bool `json:"has_omitted_value,omitempty"`
+	// AddedDefault is the constant default of a column that the same migration has added. In a new row, it counts as NULL does.
+	AddedDefault *string `json:"added_default,omitempty"`
 }
 
 // unknownTable is the key of an entry that stands for every table.

@@ -125,6 +125,8 @@ type landedCell struct {
 	rehearsedNumber *NumberChange
 	// canFillAbsence is true if a NULL or an absent JSON key cannot be the removal of a value that the rehearsal saw.
 	canFillAbsence bool
+	// hasAddedDefault is true if the cell is in a new row, and has [ColumnBaseline.AddedDefault].
+	hasAddedDefault bool
 }
 
 // newCell takes rehearsedCells as nil if the baseline lacks the row.
@@ -156,6 +158,7 @@ func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell)
 		cell.rehearsedNumber = nil
 	}
 	cell.canFillAbsence = rehearsedCells == nil && len(c.table.Key) > 0 && !summary.HasOmittedValue
+	cell.hasAddedDefault = rehearsedCells == nil && len(c.table.Key) > 0 && summary.AddedDefault != nil && cell.before == value{text: *summary.AddedDefault}
 	return cell
 }
 
@@ -170,7 +173,7 @@ func (c *landedCell) passes(clock Clock) bool {
 		return true
 	case c.after == nil:
 		return false
-	case !c.isReplaced && !c.rehearsed.isReplaced:
+	case !c.isReplaced && !c.rehearsed.isReplaced, c.hasAddedDefault:
 		return true
 	case c.keepsValue(): // If that is also the rehearsal's result, two equal increments would become one.
 		return !c.kind.isNumber() || c.before.isNull || c.after.text != c.rehearsed.change

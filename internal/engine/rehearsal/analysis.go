@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func (e *Evidence) ReanalyzeOverwrites(ctx context.Context, connection *pgx.Conn
 	if err != nil {
 		return overwrite.Analysis{}, err
 	}
-	return analysis.Overwrites, verifyTranslation(ctx, connection, program, analysis.Complete(e.AccessedTables, nil))
+	return analysis.Overwrites, cmp.Or(verifyTranslatedObjects(ctx, connection, program), verifyTranslation(ctx, connection, program, analysis.Complete(e.AccessedTables, nil)))
 }
 
 // analyzeFile returns a defect of file as a *model.Refusal.

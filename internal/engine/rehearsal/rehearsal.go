@@ -157,6 +157,9 @@ type Hooks struct {
 func RunWithCatalog(ctx context.Context, session *execution.Session, tables *catalog.Catalog, file *proposal.File, hooks Hooks) (*Rehearsal, error) {
 	connection := session.GetConnection()
 	program, err := execution.NewProgram(file, tables)
+	if err == nil {
+		err = verifyTranslatedObjects(ctx, connection, program)
+	}
 	if err != nil {
 		return nil, err
 	}

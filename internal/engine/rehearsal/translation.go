@@ -15,7 +15,13 @@ import (
 // rewritten can change the result, under the schema of connection.
 func verifyTranslation(ctx context.Context, connection *pgx.Conn, program *execution.Program, executed *footprint.Footprint) error {
 	return cmp.Or(program.VerifyInnerCommit(ctx, connection, executed.SchemaObjects), program.VerifyCopyViews(ctx, connection),
-		program.VerifyApplicationName(ctx, connection, executed.SchemaObjects), verifyOmittedSavepoint(program.File.SavepointLine, executed))
+		program.VerifyApplicationName(ctx, connection, executed.SchemaObjects), verifyOmittedSavepoint(program.File.SavepointLine, executed),
+		verifyTriggerSwitchScopes(program, executed))
+}
+
+// verifyTranslatedObjects is the part of that verification which precedes the execution. That disables triggers, and a failing DELETE would hide the cause.
+func verifyTranslatedObjects(ctx context.Context, connection *pgx.Conn, program *execution.Program) error {
+	return cmp.Or(verifyTruncations(ctx, connection, program.File), verifyTriggerSwitchStates(ctx, connection, program))
 }
 
 // verifyOmittedSavepoint returns a *model.Refusal if the file has a SAVEPOINT at line, and can observe it.

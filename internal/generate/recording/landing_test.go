@@ -299,7 +299,6 @@ func TestUnreplayableStatementsAreNamed(t *testing.T) {
 		{"a sequence", `SELECT nextval('items_id_seq');` + write, 1, "value of a sequence"},
 		{"a write through a view", `TABLE crediting;`, 1, "wrote through a view"},
 		{"a write through a view that was rolled back", `BEGIN;` + write + `SAVEPOINT a; TABLE crediting; ROLLBACK TO a;` + write + `COMMIT;`, 2, "returned rows and was rolled back"},
-		{"pg_notify", `SELECT pg_notify('channel', 'text');`, 1, "function pg_notify is not allowed"},
 		{"EXPLAIN ANALYZE of a write", `EXPLAIN ANALYZE DELETE FROM items;`, 1, "EXPLAIN ANALYZE"},
 		{"a volatile read", `SELECT id FROM accounts ORDER BY random() LIMIT 1;` + write, 1, "volatile function random"},
 		{"a result above the limit", `SELECT repeat('x', 200000) FROM accounts \g /dev/null` + write, 1, "too large"},

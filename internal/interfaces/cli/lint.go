@@ -44,7 +44,7 @@ func newLintCommand() *cobra.Command {
 		}
 		result := lintResult{StatementCount: len(file.Statements), CheckCount: len(file.Checks), EffectCount: len(file.Effects)}
 		if file.Migration != nil {
-			result.SchemaStatementCount = len(file.Migration.Before) + len(file.Migration.After)
+			result.SchemaStatementCount = file.Migration.CountSchemaStatements()
 		}
 		for _, note := range file.Notes {
 			note.Line, note.Message = source.locateError(note.Line, note.Message, false)

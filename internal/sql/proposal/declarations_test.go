@@ -22,10 +22,10 @@ func TestDeclarationOrLabelIsNotTakenForAStatement(t *testing.T) {
 		}
 	}
 	for _, source := range []string{
-		"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; DECLARE BEGIN NOTIFY changes; END; END $$",
-		"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; PERFORM declare, CASE WHEN a THEN declare END FROM t; NOTIFY changes; END $$",
+		"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; DECLARE BEGIN LISTEN changes; END; END $$",
+		"DO $$ DECLARE r t%ROWTYPE; BEGIN r.a := 1; PERFORM declare, CASE WHEN a THEN declare END FROM t; LISTEN changes; END $$",
 	} {
 		_, err := proposal.Parse([]byte(source))
-		assert.ErrorContains(t, err, "NOTIFY are not allowed", source)
+		assert.ErrorContains(t, err, "UNLISTEN are not allowed", source)
 	}
 }

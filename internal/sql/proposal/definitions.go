@@ -75,7 +75,7 @@ func (d *definitions) checkDefinition(statement any, line int) string {
 		return d.checkDrop(node, line)
 	case *pg.TruncateStmt:
 		isExisting := func(relation *pg.Node) bool { return !d.isCreatedRelation(relation.GetRangeVar()) }
-		return selectMessage(slices.ContainsFunc(node.Relations, isExisting), "TRUNCATE of a permanent table is not allowed: it blocks customers; use DELETE")
+		return selectMessage(slices.ContainsFunc(node.Relations, isExisting), "TRUNCATE of a permanent table inside a block, or beside a table that the file creates, would block customers; use DELETE")
 	case *pg.VacuumStmt:
 		return selectMessage(!d.analyzesTemporaryTables(node), "VACUUM is not allowed, and ANALYZE only of temporary tables that the file creates; run it after the landing")
 	}
@@ -180,8 +180,7 @@ func (v *validator) validateFunction(statement *pg.Node, context validationConte
 	function := statement.GetCreateFunctionStmt()
 	schema, name := syntax.SplitName(function.Funcname)
 	if schema != temporarySchema {
-		return newError(line, "schema changes are not allowed; if only this file uses the function, name it pg_temp.%.63s, here and in each call; "+
-			"if the application does, create it with your migration tool", name)
+		return newError(line, "a permanent function is a schema change; if only this file uses it, name it pg_temp.%.63s, here and in each call", name)
 	}
 	for _, option := range function.Options {
 		element := option.GetDefElem()

@@ -22,7 +22,7 @@ var forbiddenSettings = []string{
 // verdict, is not a row change, reaches outside the database, or depends on
 // other open transactions.
 var forbiddenFunctions = []string{
-	"pg_notify", "pg_export_snapshot",
+	"pg_export_snapshot",
 	"pg_advisory_lock*", "pg_try_advisory_*", "pg_advisory_unlock*",
 	"pg_promote", "pg_wal_replay_*", "pg_create_*", "pg_copy_*_slot", "pg_drop_replication_slot", "pg_sync_replication_slots",
 	"pg_replication_slot_advance", "pg_replication_origin_*", "pg_logical_*", "pg_log_*",

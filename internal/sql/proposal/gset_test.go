@@ -26,5 +26,5 @@ func TestMigrationKeepsGsetInItsChange(t *testing.T) {
 	const change = "SELECT 1 AS a \\gset\nUPDATE t SET b = :a, c = :'a';\n"
 	file, err := Parse([]byte("-- pgland:migration\n" + change + "CREATE INDEX ON t (b) \\g\n-- end"))
 	require.NoError(t, err)
-	require.Equal(t, "\n"+change+"\n-- end", file.Migration.ChangeSource)
+	require.Equal(t, "\n"+change+"\n-- end", file.Migration.Sections[0].ChangeSource)
 }

@@ -20,20 +20,46 @@ const (
 	maxSchemaStatements = 200
 
 	migrationAdvice      = "; add the line `-- pgland:migration` to land this statement as a separate schema step, which makes the file not atomic"
-	migrationControlNote = "BEGIN and COMMIT are ignored: the data change is one transaction, and each schema step is another."
+	migrationControlNote = "BEGIN and COMMIT are ignored: each data change is one transaction, and each schema step is another."
 )
 
-// Migration has the schema statements of a file with a migration directive. Before or After has at least one.
+// Migration has the parts of a file with a migration directive and at least one schema statement.
 type Migration struct {
-	Before, After []schemastep.Statement
-	// ChangeSource is the file without them and the directive, with the same line numbers.
-	// It is empty, and ChangeLine is 0, if the file has no data change.
+	// Sections is in the order of the file. Only the first can lack schema statements, and only the last a data change.
+	Sections []MigrationSection
+}
+
+// MigrationSection is a run of schema statements, and the data change that follows them.
+type MigrationSection struct {
+	SchemaStatements []schemastep.Statement
+	// ChangeSource is the file without the other parts and the directive, with the same line numbers.
+	// It is empty, and ChangeLine is 0, if the section has no data change.
 	ChangeSource string
 	ChangeLine   int
 }
 
+// CountSchemaStatements returns the number in all sections.
+func (m *Migration) CountSchemaStatements() (count int) {
+	for _, section := range m.Sections {
+		count += len(section.SchemaStatements)
+	}
+	return count
+}
+
+// ListChangeSources returns the files of the data changes, in their order.
+func (m *Migration) ListChangeSources() (sources []string) {
+	for _, section := range m.Sections {
+		if section.ChangeSource != "" {
+			sources = append(sources, section.ChangeSource)
+		}
+	}
+	return sources
+}
+
 // textRange is a range of offsets in fileParser.text.
 type textRange struct{ start, end int }
+
+func compareRanges(left, right textRange) int { return left.start - right.start }
 
 // migrationParser is the state for a migration directive.
 type migrationParser struct {
@@ -41,8 +67,9 @@ type migrationParser struct {
 	// directiveLine is 0 unless the file has the directive.
 	directiveLine int
 	removedRanges []textRange
-	anchors       []offsetAnchor
-	settings      []string
+	changeSplitter
+	anchors  []offsetAnchor
+	settings []string
 	// searchPathLine is that of a statement of the change, other than SET, that mentions search_path, or 0.
 	searchPathLine int
 	// columnsWithoutDefault has those that the statements before the change have added.
@@ -69,6 +96,7 @@ func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted boo
 	if isSchemaStep && p.migration.directiveLine > 0 {
 		return true, p.addSchemaStatement(statement)
 	}
+	p.migration.trackSharedStatement(statement.node, p.getStatementRange(statement))
 	statementCount := len(p.file.Statements)
 	err = p.addStatement(statement)
 	fileError, isFileError := errors.AsType[*Error](err)
@@ -76,7 +104,7 @@ func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted boo
 	case !isFileError:
 	case p.migration.directiveLine > 0 && fileError.Message == schemaChangeMessage && statement.node.GetDoStmt() != nil:
 		fileError.Message = "a schema statement cannot be inside a DO block; write it as a statement of the file, with IF NOT EXISTS if you need that"
-	case p.migration.directiveLine > 0 && fileError.Message == schemaChangeMessage && schemastep.Validate(statement.node) != nil:
+	case fileError.Message == schemaChangeMessage && statement.node.GetDoStmt() == nil && schemastep.Validate(statement.node) != nil:
 		fileError.Message = schemastep.Validate(statement.node).Error()
 	case isSchemaStep && schemastep.Validate(statement.node) == nil:
 		fileError.Message += migrationAdvice
@@ -88,21 +116,53 @@ func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted boo
 	return isExecuted, err
 }
 
-// isSchemaStep is false for a statement on a temporary table or a backup table, which is part of the data change.
-// It is also false for DISABLE TRIGGER, which has its own error.
+// isSchemaStep is false for a statement on a temporary object or a backup table, which is part of the data change.
+// It is also false for DISABLE TRIGGER and ENABLE TRIGGER.
 func (p *fileParser) isSchemaStep(statement *pg.Node) bool {
 	relation := schemastep.GetRelation(statement)
-	if comment := statement.GetCommentStmt(); comment != nil {
-		names := comment.Object.GetList().GetItems()
-		if comment.Objtype == pg.ObjectType_OBJECT_COLUMN {
+	switch node := syntax.Unwrap(statement).(type) {
+	case *pg.CommentStmt:
+		names := node.Object.GetList().GetItems()
+		if node.Objtype == pg.ObjectType_OBJECT_COLUMN {
 			names = names[:len(names)-1]
 		}
 		relation = convertToRelation(names)
-	}
-	if alteration := statement.GetAlterTableStmt(); alteration != nil && describeTriggerSwitch(alteration) != "" {
-		return false
+	case *pg.AlterTableStmt:
+		if slices.ContainsFunc(node.Cmds, isTriggerSwitch) {
+			return false
+		}
+	case *pg.ViewStmt:
+		relation = node.View
+	case *pg.CreateFunctionStmt:
+		relation = convertToRelation(node.Funcname)
+	case *pg.DropStmt:
+		relation = convertToRelation(schemastep.GetObjectNames(node.Objects[0]))
+		// Inside a data change, this precedes the creation of a temporary table or a backup.
+		if node.RemoveType == pg.ObjectType_OBJECT_TABLE && p.migration.isInChange() {
+			return false
+		}
 	}
 	return schemastep.IsSchemaStatement(statement) && (relation == nil || !hasTemporaryName(relation) && !p.validator.isCreatedRelation(relation))
+}
+
+// isInChange reports whether a data statement has followed the last schema statement.
+func (m *migrationParser) isInChange() bool {
+	return len(m.Sections) > 0 && m.Sections[len(m.Sections)-1].ChangeLine > 0
+}
+
+// hasChange reports whether the file so far has a data statement.
+func (m *migrationParser) hasChange() bool {
+	return len(m.Sections) > 0 && m.Sections[0].ChangeLine > 0
+}
+
+// getStatementRange includes the statement's semicolon.
+func (p *fileParser) getStatementRange(statement fileStatement) textRange {
+	end := statement.start + len(statement.sql)
+	rest, hasSemicolon := strings.CutPrefix(strings.TrimLeft(p.text[end:], " \t\r\n"), ";")
+	if hasSemicolon {
+		end = len(p.text) - len(rest)
+	}
+	return textRange{statement.start, end}
 }
 
 func (p *fileParser) trackChangeStatement(statement fileStatement) error {
@@ -119,20 +179,19 @@ func (p *fileParser) trackChangeStatement(statement fileStatement) error {
 		migration.settings = append(migration.settings, sql)
 		return nil
 	}
-	switch {
-	case statement.node.GetConstraintsSetStmt() != nil:
+	if statement.node.GetConstraintsSetStmt() != nil {
 		return nil
-	case len(migration.After) > 0:
-		return newError(migration.After[0].Line,
-			"this schema statement is between the statements of lines %d and %d, but the data change is one transaction; move it before or after the change, or split the file",
-			migration.ChangeLine, line)
-	case migration.ChangeLine == 0:
-		migration.ChangeLine = line
+	}
+	if len(migration.Sections) == 0 {
+		migration.addSection(0)
+	}
+	if !migration.isInChange() {
+		migration.Sections[len(migration.Sections)-1].ChangeLine = line
 	}
 	if strings.Contains(strings.ToLower(statement.sql), "search_path") {
 		migration.searchPathLine = line
 	}
-	return nil
+	return p.checkEarlierTemporaryNames(statement, line)
 }
 
 func (p *fileParser) addSchemaStatement(statement fileStatement) error {
@@ -142,7 +201,7 @@ func (p *fileParser) addSchemaStatement(statement fileStatement) error {
 	switch {
 	case err != nil:
 		return newError(line, "%v", err)
-	case len(migration.Before)+len(migration.After) == maxSchemaStatements:
+	case migration.CountSchemaStatements() == maxSchemaStatements:
 		return newError(line, "the file has more than %d schema statements", maxSchemaStatements)
 	case p.statefulCommitLine > 0:
 		line = p.statefulCommitLine
@@ -151,24 +210,25 @@ func (p *fileParser) addSchemaStatement(statement fileStatement) error {
 	case migration.searchPathLine > 0:
 		return newError(migration.searchPathLine, "this statement can change search_path, which the schema statement of line %d would not see; use SET search_path", line)
 	}
+	// The body of a function is stored code, which each execution examines.
 	syntax.Walk(statement.node, func(node any) bool {
 		if message := p.validator.checkNode(node, validationContext{}); message != "" && err == nil {
 			err = newError(line, "%s", message)
 		}
-		return err == nil
+		return err == nil && statement.node.GetCreateFunctionStmt() == nil
 	})
-	added := schemastep.Statement{SQL: statement.sql, Line: line, Settings: slices.Clone(migration.settings)}
-	if migration.ChangeLine == 0 {
-		migration.Before = append(migration.Before, added)
-	} else {
-		migration.After = append(migration.After, added)
+	if len(migration.Sections) == 0 || migration.isInChange() {
+		migration.addSection(statement.start)
+		migration.earlierTemporaryNames = slices.Clone(p.validator.temporaryNames)
 	}
-	end := statement.start + len(statement.sql)
-	if rest, hasSemicolon := strings.CutPrefix(strings.TrimLeft(p.text[end:], " \t\r\n"), ";"); hasSemicolon {
-		end = len(p.text) - len(rest)
-	}
-	migration.removedRanges = append(migration.removedRanges, textRange{statement.start, end})
+	section := &migration.Sections[len(migration.Sections)-1]
+	section.SchemaStatements = append(section.SchemaStatements, schemastep.Statement{SQL: statement.sql, Line: line, Settings: slices.Clone(migration.settings)})
+	migration.removedRanges = append(migration.removedRanges, p.getStatementRange(statement))
+	migration.trackDefinedNames(statement.node)
 	p.trackNullableColumns(statement.node.GetAlterTableStmt(), line)
+	if statement.node.GetCreateTrigStmt() != nil && migration.hasChange() {
+		p.addNote(line, "The trigger does not fire for customers' writes between the data change and this step. If it maintains what the change fills, create it before the change.")
+	}
 	return err
 }
 
@@ -178,7 +238,7 @@ func (p *fileParser) trackNullableColumns(statement *pg.AlterTableStmt, line int
 	for _, node := range statement.GetCmds() {
 		command := node.GetAlterTableCmd()
 		column := tableColumn{statement.Relation.Relname, command.Name}
-		switch isBeforeChange := migration.ChangeLine == 0; {
+		switch isBeforeChange := !migration.hasChange(); {
 		case isBeforeChange && command.Subtype == pg.AlterTableType_AT_AddColumn:
 			definition := command.Def.GetColumnDef()
 			isDefault := func(node *pg.Node) bool { return node.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT }
@@ -197,7 +257,7 @@ func (p *fileParser) trackNullableColumns(statement *pg.AlterTableStmt, line int
 func (p *fileParser) finishMigration(script string) error {
 	migration := &p.migration
 	switch {
-	case len(migration.Before)+len(migration.After) == 0:
+	case migration.CountSchemaStatements() == 0:
 		return nil
 	case p.file.Batch != nil:
 		return newError(p.file.Batch.Line, "pgland:batch cannot be combined with pgland:migration; submit the series as its own file, with --after")
@@ -205,10 +265,15 @@ func (p *fileParser) finishMigration(script string) error {
 		return newError(migration.directiveLine, "pgland:migration cannot be combined with pgland:reverts or pgland:erasure; split the file")
 	case p.file.Drift.None:
 		return newError(migration.directiveLine, "pgland:migration cannot be combined with `pgland:drift none`; use `pgland:drift 0%%`")
-	case migration.ChangeLine == 0 && len(p.file.Checks)+len(p.file.Effects)+len(p.file.Targets) > 0:
+	case !migration.hasChange() && len(p.file.Checks)+len(p.file.Effects)+len(p.file.Targets) > 0:
 		return newError(migration.directiveLine, "the file has checks, effects or targets, but no data change to which they would belong")
-	case migration.ChangeLine > 0:
-		migration.ChangeSource = migration.removeRanges(script)
+	case len(migration.Sections) > 1 && migration.Sections[1].ChangeLine > 0:
+		err := p.splitChanges(script)
+		if err != nil {
+			return err
+		}
+	case migration.hasChange():
+		migration.Sections[0].ChangeSource = migration.removeRanges(script, migration.removedRanges)
 	default:
 		p.file.Statements = nil
 	}
@@ -237,12 +302,12 @@ func (m *migrationParser) convertOffset(offset int) int {
 	return m.anchors[index-1].scriptOffset + offset - m.anchors[index-1].textOffset
 }
 
-// removeRanges returns script without removedRanges, apart from their line endings.
-func (m *migrationParser) removeRanges(script string) string {
-	slices.SortFunc(m.removedRanges, func(left, right textRange) int { return left.start - right.start })
+// removeRanges returns script without ranges, apart from their line endings.
+func (m *migrationParser) removeRanges(script string, ranges []textRange) string {
+	slices.SortFunc(ranges, compareRanges)
 	var result strings.Builder
 	position := 0
-	for _, removed := range m.removedRanges {
+	for _, removed := range ranges {
 		start := max(m.convertOffset(removed.start), position)
 		result.WriteString(script[position:start])
 		position = max(m.convertOffset(removed.end), position)

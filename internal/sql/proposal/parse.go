@@ -77,6 +77,7 @@ func (p *fileParser) parseScript(script string) error {
 		p.addError(p.parseSection(current))
 	}
 	p.addError(p.checkOpenTransaction())
+	p.addError(p.checkTriggerSwitches())
 	p.addError(p.applyUndoDirectives())
 	p.addError(p.finishMigration(script))
 	p.addError(p.results.checkEndOfFile())
@@ -168,6 +169,9 @@ func (p *fileParser) splitSections() ([]section, error) {
 			continue
 		}
 		found, err := parseComment(p.text[token.Start:token.End], line)
+		if found.name != "" {
+			p.migration.directiveRanges = append(p.migration.directiveRanges, textRange{int(token.Start), int(token.End)})
+		}
 		switch found.name {
 		case directiveChange, directiveCheck, directiveEffect:
 			sections[len(sections)-1].end = int(token.Start)

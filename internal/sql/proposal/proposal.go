@@ -71,6 +71,8 @@ type File struct {
 	IsErasure bool
 	// SkippedTriggers do not fire for the proposal's writes.
 	SkippedTriggers []SkippedTrigger
+	TriggerSwitches []TriggerSwitch
+	Truncations     []Truncation
 	// Batch is nil unless the file lands as a series.
 	Batch *Batch
 	// Migration is nil unless the file has schema steps. The other fields then describe its data change.

@@ -47,6 +47,8 @@ func describeTriggerSwitch(statement *pg.AlterTableStmt) string {
 		switch command.GetSubtype() {
 		case pg.AlterTableType_AT_DisableTrig:
 			return fmt.Sprintf("DISABLE TRIGGER would block customers; replace it and its ENABLE TRIGGER with the line `%s`", skipped.FormatDirective())
+		case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser:
+			return "ENABLE TRIGGER would block customers; delete it"
 		case pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrigUser:
 			return "DISABLE TRIGGER would block customers; " + skipTriggerRemedy
 		default:

@@ -80,6 +80,9 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 		}
 		return nil
 	}
+	if alteration := statement.node.GetAlterTableStmt(); p.validator.switchesOnlyNamedTriggers(alteration) {
+		return p.addTriggerSwitches(alteration, line)
+	}
 	if p.statefulCommitLine > 0 {
 		p.addError(newError(p.statefulCommitLine, statefulCommitMessage))
 		p.statefulCommitLine = 0
@@ -101,6 +104,9 @@ func (p *fileParser) addStatement(statement fileStatement) error {
 func (p *fileParser) translateStatement(statement fileStatement, line int) ([]string, error) {
 	if copyStatement := statement.node.GetCopyStmt(); copyStatement != nil {
 		return p.translateCopy(copyStatement, line)
+	}
+	if truncation := statement.node.GetTruncateStmt(); p.validator.truncatesExistingTables(truncation) {
+		return p.translateTruncate(truncation, line)
 	}
 	sql, commitLine := p.translateText(statement.node, statement.sql, statement.start)
 	block, usesResults := p.translateResults(fileStatement{node: statement.node, sql: sql, start: statement.start})

@@ -21,7 +21,8 @@ const (
 	transactionMessage  = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction"
 	serializableMessage = "SERIALIZABLE is not supported: a landing sees every earlier commit, but cannot make an open transaction fail with 40001; " +
 		"use LOCK TABLE or FOR UPDATE to exclude open transactions"
-	rollbackMessage = "a file with ROLLBACK never lands: delete it, and use `pgland submit` to see the result without landing it"
+	rollbackToMessage = "ROLLBACK TO is not supported, because a landing would run the undone statements beside customers; delete it and the statements since its SAVEPOINT"
+	rollbackMessage   = "a file with ROLLBACK never lands: delete it, and use `pgland submit` to see the result without landing it"
 )
 
 // assertionFunctions are the only objects of the schema pgland that a file may name.
@@ -78,7 +79,7 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 	}
 	switch node := syntax.Unwrap(statement).(type) {
 	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CallStmt,
-		*pg.ConstraintsSetStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.ReturnStmt:
+		*pg.ConstraintsSetStmt, *pg.FetchStmt, *pg.ClosePortalStmt, *pg.VariableShowStmt, *pg.ReturnStmt, *pg.NotifyStmt:
 		return ""
 	case *pg.VariableSetStmt:
 		if node.Kind == pg.VariableSetKind_VAR_SET_MULTI {
@@ -91,13 +92,14 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 	case *pg.DeclareCursorStmt:
 		return selectMessage(syntax.IsHeldCursor(node), "cursors WITH HOLD are not allowed: they run at commit")
 	case *pg.TransactionStmt:
-		return cmp.Or(selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, rollbackMessage), transactionMessage)
+		return cmp.Or(selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, rollbackMessage),
+			selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO, rollbackToMessage), transactionMessage)
 	case *pg.CopyStmt:
 		return copyMessage
 	case *pg.LockStmt:
 		return "LOCK is not allowed: it would block customers, and pgland takes the locks that a landing needs"
-	case *pg.ListenStmt, *pg.UnlistenStmt, *pg.NotifyStmt:
-		return "LISTEN, UNLISTEN and NOTIFY are not allowed; use pgland:effect for messages"
+	case *pg.ListenStmt, *pg.UnlistenStmt:
+		return "LISTEN and UNLISTEN are not allowed: they outlive the transaction; delete the statement"
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
 		return "PREPARE, EXECUTE and DEALLOCATE are not allowed: prepared statements outlive the transaction"
 	case *pg.CreateRoleStmt, *pg.AlterRoleStmt, *pg.AlterRoleSetStmt, *pg.DropRoleStmt, *pg.GrantStmt, *pg.GrantRoleStmt:
@@ -139,7 +141,8 @@ func (v *validator) checkNode(node any, context validationContext) string {
 	case *pg.CallStmt:
 		return checkFunction(node.Funccall)
 	case *pg.FuncCall:
-		return checkFunction(node)
+		_, name := syntax.SplitName(node.Funcname)
+		return cmp.Or(selectMessage(context.isQuery && name == "pg_notify", "a check or an effect must be read-only; put pg_notify under pgland:change"), checkFunction(node))
 	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
 		if context.isQuery {
 			return "a check or an effect must be read-only; put writes under pgland:change"

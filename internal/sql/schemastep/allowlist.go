@@ -2,6 +2,8 @@ package schemastep
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -9,18 +11,19 @@ import (
 )
 
 var (
-	errUnknownForm = errors.New("a migration can add a table, a column, an enum type or value, a constraint, an index, a comment or a grant, " +
-		"and set a default or NOT NULL; run this statement with your migration tool")
-	errRemovesData = errors.New("a migration cannot remove data; run this statement with your migration tool")
+	errUnknownForm = errors.New("no migration step covers this statement; delete it, and run it with your migration tool")
+	errRemovesData = errors.New("a migration cannot remove data; delete this statement, and run it with your migration tool")
+	errOwnObject   = errors.New("the name pgland and names that start with pgland_ are reserved; use another one")
 )
 
 // IsSchemaStatement reports whether statement has a type for which [Validate] decides.
 func IsSchemaStatement(statement *pg.Node) bool {
 	switch syntax.Unwrap(statement).(type) {
-	case *pg.AlterTableStmt, *pg.IndexStmt, *pg.CreateStmt, *pg.CreateEnumStmt, *pg.AlterEnumStmt, *pg.CommentStmt, *pg.GrantStmt, *pg.RenameStmt:
+	case *pg.AlterTableStmt, *pg.IndexStmt, *pg.CreateStmt, *pg.CreateEnumStmt, *pg.AlterEnumStmt, *pg.CommentStmt, *pg.GrantStmt, *pg.RenameStmt,
+		*pg.CreateFunctionStmt, *pg.CreateTrigStmt, *pg.ViewStmt, *pg.CreateSeqStmt, *pg.CreateSchemaStmt, *pg.CreateDomainStmt, *pg.DropStmt:
 		return true
 	}
-	return false
+	return isSequenceOwnerChange(statement.GetAlterSeqStmt())
 }
 
 // GetRelation returns the table that statement alters, indexes or creates, or nil.
@@ -34,20 +37,64 @@ func GetRelation(statement *pg.Node) *pg.RangeVar {
 
 // Validate returns the reason for which statement cannot be in a migration, or nil.
 func Validate(statement *pg.Node) error {
+	if namesOwnObject(statement) {
+		return errOwnObject
+	}
 	switch node := syntax.Unwrap(statement).(type) {
 	case *pg.AlterTableStmt:
 		return validateAlterTable(node)
 	case *pg.IndexStmt:
 		return nil
 	case *pg.DropStmt:
-		if node.RemoveType == pg.ObjectType_OBJECT_TABLE || node.RemoveType == pg.ObjectType_OBJECT_SCHEMA {
-			return errRemovesData
-		}
+		return validateDrop(node)
+	case *pg.CreateFunctionStmt:
+		return validateFunction(node)
 	}
 	if !isDefinition(statement) {
 		return errUnknownForm
 	}
 	return nil
+}
+
+// namesOwnObject reports whether statement can define, change or attach one of pgland's triggers, functions or schemas.
+func namesOwnObject(statement *pg.Node) bool {
+	var names []string
+	switch node := syntax.Unwrap(statement).(type) {
+	case *pg.CreateTrigStmt:
+		names = append(syntax.GetNames(node.Funcname), node.Trigname)
+	case *pg.CreateFunctionStmt:
+		names = syntax.GetNames(node.Funcname)
+	case *pg.CreateSchemaStmt:
+		names = []string{node.Schemaname}
+	case *pg.RenameStmt:
+		names = []string{node.Subname, node.Newname}
+	case *pg.DropStmt:
+		for _, object := range node.Objects {
+			names = append(names, syntax.GetNames(GetObjectNames(object))...)
+		}
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return name == "pgland" || strings.HasPrefix(name, "pgland_") })
+}
+
+// ListEvaluatedNames returns every name in the expressions that statement can evaluate, and in its columns' types.
+func ListEvaluatedNames(statement *pg.Node) (names []string) {
+	switch syntax.Unwrap(statement).(type) {
+	case *pg.AlterTableStmt, *pg.IndexStmt, *pg.CreateStmt:
+	default:
+		return nil
+	}
+	syntax.Walk(statement, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.AlterTableCmd:
+			return node.Subtype != pg.AlterTableType_AT_ColumnDefault
+		case *pg.Constraint:
+			return node.Contype != pg.ConstrType_CONSTR_DEFAULT || statement.GetCreateStmt() == nil
+		case *pg.String:
+			names = append(names, node.Sval)
+		}
+		return true
+	})
+	return names
 }
 
 // ListEvaluatedFunctions returns the names of the functions that statement calls for each existing row, apart from those of indexes.

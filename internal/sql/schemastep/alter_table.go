@@ -38,12 +38,12 @@ func validateCommand(command *pg.AlterTableCmd) error {
 		}
 		return nil
 	case pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull,
-		pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_DropConstraint:
+		pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_SetStatistics:
 		return nil
+	case pg.AlterTableType_AT_DropConstraint:
+		return validateDropBehavior(command.Behavior)
 	case pg.AlterTableType_AT_DropColumn:
 		return errRemovesData
-	case pg.AlterTableType_AT_AlterColumnType:
-		return errors.New("a change of a column's type can rewrite the table; add a column, and fill it in the change")
 	default:
 		return errUnknownForm
 	}
@@ -54,6 +54,9 @@ func (p *planner) planAlterTable(statement *pg.AlterTableStmt) error {
 	if p.TableOID == 0 {
 		p.addStep("alter table "+p.relation.Relname+", if it exists", nil, Transaction{Statements: []string{p.statement.SQL}, Table: p.table})
 		return nil
+	}
+	if slices.ContainsFunc(statement.Cmds, isTypeChange) {
+		return p.planTypeChange()
 	}
 	var catalogCommands []*pg.AlterTableCmd
 	var inlineConstraints, tableConstraints []*pg.Constraint
@@ -89,6 +92,24 @@ func (p *planner) planAlterTable(statement *pg.AlterTableStmt) error {
 		p.planValidation(name)
 	}
 	return err
+}
+
+// ChangesType reports whether statement has ALTER COLUMN ... TYPE.
+func ChangesType(statement *pg.Node) bool {
+	return slices.ContainsFunc(statement.GetAlterTableStmt().GetCmds(), isTypeChange)
+}
+
+func isTypeChange(command *pg.Node) bool {
+	return command.GetAlterTableCmd().Subtype == pg.AlterTableType_AT_AlterColumnType
+}
+
+// planTypeChange accepts a statement that has changed only the catalog, such as one that widens a varchar.
+func (p *planner) planTypeChange() error {
+	if p.HasScanned {
+		return fmt.Errorf("it would block the customers of %s while it verifies a constraint or rebuilds an index", p.relation.Relname)
+	}
+	p.addStep("change a column's type in "+p.relation.Relname, nil, Transaction{Statements: []string{p.statement.SQL}, Table: p.table})
+	return nil
 }
 
 func (p *planner) planCatalogCommands(statement *pg.AlterTableStmt, commands []*pg.AlterTableCmd) {

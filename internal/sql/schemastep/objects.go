@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// ObjectKind is "relation", "column", "index", "type" or a value of pg_constraint.contype.
+// ObjectKind is "relation", "column", "index", "trigger", "type" or a value of pg_constraint.contype.
 type ObjectKind string
 
 const (
 	kindRelation   ObjectKind = "relation"
 	kindColumn     ObjectKind = "column"
 	kindIndex      ObjectKind = "index"
+	kindTrigger    ObjectKind = "trigger"
 	kindCheck      ObjectKind = "c"
 	kindForeignKey ObjectKind = "f"
 	kindUnique     ObjectKind = "u"
@@ -52,14 +55,20 @@ const ObjectsQuery = `
 	relations AS MATERIALIZED (
 	  SELECT c.*, nspname FROM pg_catalog.pg_class c JOIN schemas n ON n.oid = relnamespace WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'),
 	objects (kind, oid, parent_oid, table_oid, name, is_not_null, definition, privileges, properties) AS (
-	  SELECT 'relation', oid, 0::oid, oid, relname, false, relkind::text, relacl::text, concat_ws(' ', reloptions, reltablespace, relreplident) FROM relations
+	  SELECT 'relation', oid, 0::oid, oid, relname, false, relkind::text, relacl::text,
+	    concat_ws(' ', reloptions, reltablespace, relreplident, CASE relkind WHEN 'v' THEN pg_catalog.pg_get_viewdef(oid) END) FROM relations
 	  UNION ALL
 	  SELECT 'column', attrelid, 0, attrelid, attname, attnotnull, pg_catalog.format_type(atttypid, atttypmod), attacl::text,
-	    concat_ws(' ', attnum, attcollation, attislocal, attinhcount, attidentity, attgenerated, attstorage, attcompression, atthasmissing, pg_catalog.pg_get_expr(adbin, adrelid))
+	    concat_ws(' ', attnum, attcollation, attislocal, attinhcount, attidentity, attgenerated, attstorage, attcompression, atthasmissing, pg_catalog.pg_get_expr(adbin, adrelid),
+	      attstattarget, (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_catalog.pg_enum WHERE enumtypid = atttypid))
 	  FROM relations r JOIN pg_catalog.pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 	  UNION ALL
 	  SELECT 'index', i.oid, inhparent, indrelid, i.relname, false, pg_catalog.pg_get_indexdef(i.oid), NULL, concat_ws(' ', indisvalid, indimmediate, i.reltablespace)
 	  FROM relations r JOIN pg_catalog.pg_index ON indrelid = r.oid JOIN pg_catalog.pg_class i ON i.oid = indexrelid LEFT JOIN pg_catalog.pg_inherits ON inhrelid = i.oid
+	  UNION ALL
+	  SELECT 'trigger', t.oid, tgparentid, tgrelid, tgname, false, pg_catalog.pg_get_triggerdef(t.oid), NULL, concat_ws(' ', tgenabled, pg_catalog.hashtextextended(prosrc, 0))
+	  FROM relations r JOIN pg_catalog.pg_trigger t ON tgrelid = r.oid JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+	  WHERE NOT tgisinternal AND pronamespace::pg_catalog.regnamespace::text NOT LIKE 'pgland%'
 	  UNION ALL
 	  SELECT contype::text, c.oid, conparentid, conrelid, conname, false, pg_catalog.pg_get_constraintdef(c.oid), NULL,
 	    concat_ws(' ', convalidated, conislocal OR relispartition AND contype = 'n', coninhcount, pg_catalog.obj_description(c.oid, 'pg_constraint'))
@@ -128,6 +137,16 @@ type Observation struct {
 	Initial, Before, After []Object
 	// TableOID is the table that [GetRelation] names, or 0.
 	TableOID uint32
+	// HasScanned is true if the statement has read a table of the application.
+	HasScanned bool
+}
+
+func (o Observation) isTable(oid uint32) bool {
+	return slices.ContainsFunc(o.Before, func(object Object) bool { return object.OID == oid && object.isTable() })
+}
+
+func (o Object) isTable() bool {
+	return o.Kind == kindRelation && (o.Definition == "r" || o.Definition == "p")
 }
 
 // listAdded returns the objects that the statement has created, oldest first.
@@ -165,24 +184,37 @@ func ListChangedTables(initial, current []Object) (oids []uint32) {
 	return oids
 }
 
-// checkExistingObjects rejects a rewrite of a table, the removal of anything but a check, and a change of older objects' privileges.
-func (o Observation) checkExistingObjects() error {
+// checkExistingObjects rejects a rewrite of a table, the removal of data or of a primary key, and a change of older objects' privileges.
+func (o Observation) checkExistingObjects(statement *pg.Node) error {
 	after := indexObjects(o.After)
 	initial := indexObjects(o.Initial)
 	for _, object := range o.Before {
 		current, isPresent := after[object.getKey()]
 		_, isInitial := initial[object.getKey()]
 		switch {
-		case !isPresent || current.OID != object.OID:
-			isRenamedIndex := object.Kind == kindIndex && slices.ContainsFunc(o.After, func(other Object) bool { return other.OID == object.OID })
-			if object.Kind != kindCheck && object.Kind != kindNotNull && !isRenamedIndex {
-				return fmt.Errorf("it would remove %s, and a migration can drop only a CHECK constraint", object.describe())
+		case !isPresent:
+			if statement.GetRenameStmt() == nil && o.isIndispensable(object) {
+				return fmt.Errorf("it would remove %s", object.describe())
 			}
 		case current.FileNode != object.FileNode:
 			return fmt.Errorf("it would rewrite the table %s.%s", object.Schema, object.Table)
-		case isInitial && current.Privileges != object.Privileges:
+		case isInitial && current.OID == object.OID && current.Privileges != object.Privileges:
 			return fmt.Errorf("it would change the privileges on %s, which the file does not create", object.describe())
 		}
 	}
 	return nil
+}
+
+// isIndispensable reports whether object, one of o.Before, is a primary key or stores data.
+func (o Observation) isIndispensable(object Object) bool {
+	return object.Kind == kindPrimaryKey || object.Kind == kindRelation && object.Definition != "v" || object.Kind == kindColumn && o.isTable(object.TableOID)
+}
+
+// ListAddedColumns returns the columns by which the statement has extended its table. A renamed column is not among them.
+func (o Observation) ListAddedColumns() []Object {
+	isOther := func(object Object) bool { return object.Kind != kindColumn || object.TableOID != o.TableOID }
+	if len(slices.DeleteFunc(slices.Clone(o.After), isOther)) == len(slices.DeleteFunc(slices.Clone(o.Before), isOther)) {
+		return nil
+	}
+	return slices.DeleteFunc(o.listAdded(), isOther)
 }

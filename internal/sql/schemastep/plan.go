@@ -32,7 +32,7 @@ type planner struct {
 func Plan(statement Statement, observation Observation, markerPrefix string) ([]Step, error) {
 	tree, err := parseStatement(statement.SQL)
 	if err == nil {
-		err = observation.checkExistingObjects()
+		err = observation.checkExistingObjects(tree)
 	}
 	if err != nil {
 		return nil, err
@@ -44,6 +44,8 @@ func Plan(statement Statement, observation Observation, markerPrefix string) ([]
 		err = p.planAlterTable(node)
 	case *pg.IndexStmt:
 		p.planCreateIndex(node)
+	case *pg.DropStmt:
+		p.planDrop(node)
 	default:
 		p.planDefinition(tree)
 	}
@@ -53,7 +55,7 @@ func Plan(statement Statement, observation Observation, markerPrefix string) ([]
 // FormatReference returns statement in a form that can run in a transaction block, and has the same result.
 func FormatReference(statement Statement) (sql string, tree *pg.Node, err error) {
 	tree, err = parseStatement(statement.SQL)
-	if err != nil || !tree.GetIndexStmt().GetConcurrent() {
+	if err != nil || !tree.GetIndexStmt().GetConcurrent() && !tree.GetDropStmt().GetConcurrent() {
 		return statement.SQL, tree, err
 	}
 	tokens, err := syntax.Scan(statement.SQL)

@@ -18,7 +18,7 @@ import (
 // with the line "-- refused: TEXT", be refused with that text and change nothing.
 func TestScriptsLandWithTheResultOfPsql(t *testing.T) {
 	t.Parallel()
-	for _, fileName := range []string{"temporary_objects.sql", "backups.sql", "sequences.sql", "materialized_views.sql", "gset.sql"} {
+	for _, fileName := range []string{"temporary_objects.sql", "backups.sql", "sequences.sql", "materialized_views.sql", "gset.sql", "truncate.sql"} {
 		t.Run(fileName, func(t *testing.T) {
 			f := newFixture(t)
 			for _, section := range strings.Split(readFile(t, fileName), "-- script: ")[1:] {

@@ -30,3 +30,11 @@ CREATE FUNCTION refresh_tag_names() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 CREATE TRIGGER refresh_after_update AFTER UPDATE ON tags EXECUTE FUNCTION refresh_tag_names();
 CREATE TRIGGER refresh_after_insert AFTER INSERT ON tags FOR EACH ROW EXECUTE FUNCTION refresh_tag_names();
 CREATE CONSTRAINT TRIGGER refresh_at_commit AFTER DELETE ON tags INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION refresh_tag_names();
+
+CREATE TABLE lists (id integer PRIMARY KEY, revision integer NOT NULL DEFAULT 0);
+CREATE TABLE list_items (id integer PRIMARY KEY, list_id integer REFERENCES lists ON DELETE RESTRICT);
+INSERT INTO lists VALUES (1), (2);
+INSERT INTO list_items VALUES (1, 1), (2, 1);
+CREATE VIEW list_names AS SELECT id FROM list_items;
+CREATE FUNCTION count_revision() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.revision := OLD.revision + 1; RETURN NEW; END $$;
+CREATE TRIGGER count_revision BEFORE UPDATE ON lists FOR EACH ROW EXECUTE FUNCTION count_revision();
