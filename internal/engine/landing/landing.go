@@ -106,6 +106,7 @@ type Landing struct {
 	dryRunAt time.Time
 	// unfencedErrorCount counts the SQL errors of attempts with early steps.
 	unfencedErrorCount int
+	staleCopies        staleCopies
 }
 
 // NewLanding prepares the landing of request.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/engine/overwrite/overwritetest"
 	"github.com/pgland/pgland/model"
@@ -16,6 +17,11 @@ import (
 func (f *fixture) finishCase(current *landing.Landing, lease store.Lease, strategy model.Strategy) error {
 	defer current.Close(f.t.Context())
 	outcome, err := f.attemptUntilVerdict(current)
+	return f.recordCase(outcome, err, lease, strategy)
+}
+
+// recordCase is finishCase after a last attempt, which returned outcome and err.
+func (f *fixture) recordCase(outcome landing.Outcome, err error, lease store.Lease, strategy model.Strategy) error {
 	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
 		require.NoError(f.t, f.store.Update(f.t.Context(), lease, store.Update{Refusal: refusal}))
 	} else {
@@ -62,13 +68,22 @@ func TestOverwriteGuaranteeWithQueuedUpdates(t *testing.T) {
 		plain := f.lander.NewLanding(request)
 		plain.ForcePlan(current.Seed)
 		current.CommitCustomerWrites()
-		chosen, _, err := plain.ChooseForm(t.Context())
-		require.NoError(t, err)
-		err = f.finishCase(chosen, request.Lease, model.StrategyOptimistic)
-		if chosen == plain {
-			return overwritetest.ErrNotApplicable
+		// As in the scheduler, the form is chosen again before each attempt.
+		for range 100 {
+			chosen, _, err := plain.ChooseForm(t.Context())
+			require.NoError(t, err)
+			outcome, err := chosen.Attempt(t.Context())
+			if errors.As(err, new(*landing.ContentionError)) || errors.Is(err, execution.ErrSchemaChanged) {
+				continue
+			}
+			err = f.recordCase(outcome, err, request.Lease, model.StrategyOptimistic)
+			chosen.Close(t.Context())
+			if chosen == plain {
+				return overwritetest.ErrNotApplicable
+			}
+			return err
 		}
-		return err
+		return errors.New("no verdict after 100 attempts")
 	}}
 	overwritetest.NewFixture(t, f.Database).VerifyPlan(plan)
 }

@@ -190,7 +190,7 @@ func (l *Landing) ChooseForm(ctx context.Context) (*Landing, plan.Plan, error) {
 		l.otherForm = l.newQueuedLanding()
 	}
 	queued := l.otherForm
-	isUsable := !l.keepsOrder && !queued.keepsOrder && queued.unfencedErrorCount < maxUnfencedErrors
+	isUsable := !l.keepsOrder && !queued.keepsOrder && queued.unfencedErrorCount < maxUnfencedErrors && queued.staleCopies.equalCount < maxEqualStaleCopies
 	if isUsable {
 		queued.forcedPlan = l.forcedPlan
 		queued.wasTimed = true // It is needed only if the steps do not fit in a fence.
@@ -214,6 +214,26 @@ func (l *Landing) prefersQueue(queued plan.Plan) bool {
 	return queued.ExpectedDuration < l.plan.ExpectedDuration
 }
 
+// maxEqualStaleCopies is the number of consecutive equal stale copies after which the file runs without its queue. Each
+// attempt copies the row again, so a commit would have changed the copy. A trigger, which the copy lacks, does not.
+const maxEqualStaleCopies = 5
+
+// staleCopies counts the newest errors for a stale copy that had one digest.
+type staleCopies struct {
+	digest     string
+	equalCount int
+}
+
+// record counts the error with message, and returns message without its digest.
+func (s *staleCopies) record(message string) string {
+	text, digest := updatequeue.CutCopyDigest(message)
+	if digest != s.digest {
+		*s = staleCopies{digest: digest}
+	}
+	s.equalCount++
+	return text
+}
+
 // reviewQueueError is reviewError with a queue. No SQL error refuses the proposal then:
 // after a few, the file runs without the queue.
 func (l *Landing) reviewQueueError(err error) error {
@@ -225,7 +245,11 @@ func (l *Landing) reviewQueueError(err error) error {
 	if refusal == nil || refusal.Reason != model.ReasonSQLError {
 		return err
 	}
-	contention := &ContentionError{Kind: ContentionConflict, Detail: "with its updates queued, " + refusal.Message}
+	message := refusal.Message
+	if refusal.SQLState == sqlstate.StaleCopy {
+		message = l.staleCopies.record(message)
+	}
+	contention := &ContentionError{Kind: ContentionConflict, Detail: "with its updates queued, " + message}
 	// No commit explains a stale copy that was made inside the fence.
 	if refusal.SQLState != sqlstate.StaleCopy || l.plan.Strategy == model.StrategyDirect {
 		l.unfencedErrorCount++

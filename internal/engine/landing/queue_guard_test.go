@@ -126,3 +126,32 @@ func TestReplacedFunctionCannotBeCommitted(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// The copy has no triggers, so it differs from the real row in every attempt.
+func TestQueueIsAbandonedIfATriggerChangesAReadColumn(t *testing.T) {
+	f := newFixture(t, `
+		CREATE FUNCTION clear_balance() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := 0; RETURN NEW; END';
+		CREATE TRIGGER clear_balance BEFORE UPDATE ON accounts FOR EACH ROW WHEN (OLD.status = 'closed') EXECUTE FUNCTION clear_balance();`)
+	f.queuesUpdates = true
+	request := f.prepare("-- pgland:overwrite accounts.*\n"+formatLoop(`UPDATE accounts SET balance = abs(balance) + 1 WHERE id = n;`), 0)
+	require.NotNil(t, request.Evidence.Queued)
+	f.write(`UPDATE accounts SET status = 'closed' WHERE id = 3`)
+	plain := f.lander.NewLanding(request)
+	defer plain.Close(t.Context())
+	queuedCount := 0
+	for seed := range uint64(100) {
+		plain.ForcePlan(seed)
+		current, chosen, err := plain.ChooseForm(t.Context())
+		require.NoError(t, err)
+		if current != plain && chosen.Strategy == model.StrategyOptimistic {
+			_, err = current.Attempt(t.Context())
+			require.ErrorContains(t, err, "a row changed after a loop")
+			require.NotContains(t, err.Error(), "digest")
+			queuedCount++
+		}
+	}
+	assert.Equal(t, 5, queuedCount)
+	_, err := f.attemptUntilVerdict(plain)
+	require.NoError(t, err)
+	assert.Equal(t, "{101,0}", f.queryText(`SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id IN (2, 3)`))
+}

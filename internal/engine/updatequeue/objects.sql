@@ -80,6 +80,7 @@ END
 #variable_conflict use_variable
 DECLARE
   is_equal boolean;
+  copy_digest pg_catalog.text;
 BEGIN
   CASE entry.shape
   {{- range $shape, $_ := .Statements}}
@@ -100,11 +101,14 @@ BEGIN
     {{- else}}
     FOR {{lockMode .}}
     {{- end}} INTO is_equal;
+    IF is_equal IS NOT TRUE THEN
+      copy_digest := pg_catalog.hashtext(pg_catalog.concat(ROW({{list "(entry.old_row)." $.Key}}), ROW({{list "(entry.old_row)." .ReadColumns}})));
+    END IF;
   {{- end}}
   END CASE;
   IF is_equal IS NOT TRUE THEN
     RAISE 'a row changed after a loop, a function or a trigger had read it'
-      USING ERRCODE = 'PL020', SCHEMA = {{literal .Schema}}, TABLE = {{literal .Name}};
+      USING ERRCODE = 'PL020', SCHEMA = {{literal .Schema}}, TABLE = {{literal .Name}}, DETAIL = 'digest ' OPERATOR(pg_catalog.||) copy_digest;
   END IF;
   RETURN true;
 END

@@ -57,6 +57,12 @@ type Queue struct {
 // CheckSQL enforces invariant 5. Its parameter is false before a batch and true after it.
 const CheckSQL = `SELECT pg_temp.pgland_check_marks($1)`
 
+// CutCopyDigest separates the message of a stale copy's error from its digest of the copied key and read columns.
+func CutCopyDigest(message string) (text, digest string) {
+	text, digest, _ = strings.Cut(message, ": digest ")
+	return text, digest
+}
+
 // Body is the source of a function.
 type Body struct {
 	Original  string `json:"original"`

@@ -78,7 +78,12 @@ func (f *fixture) readState() state {
 		  UNION ALL SELECT 'items', to_json(r) FROM items r) contents (name, content)`)
 }
 
-// revertState is the model of an undo: a three-way merge of single values.
+func getOrderCount(account map[string]any) float64 {
+	count, _ := account["order_count"].(float64) // The column is NOT NULL.
+	return count
+}
+
+// revertState is the model of an undo: a three-way merge of single values. A later increment of the trigger's counter stays.
 func revertState(original, landed, current state) (expected state, conflicts []string) {
 	expected = maps.Clone(current)
 	keys := maps.Clone(original)
@@ -91,9 +96,13 @@ func revertState(original, landed, current state) (expected state, conflicts []s
 		} else {
 			expected[key] = maps.Clone(current[key])
 			for column, value := range original[key] {
-				if value != landed[key][column] && (current[key] == nil || current[key][column] != landed[key][column]) {
+				switch {
+				case value == landed[key][column]:
+				case column == "order_count" && current[key] != nil:
+					expected[key][column] = getOrderCount(current[key]) + getOrderCount(original[key]) - getOrderCount(landed[key])
+				case current[key] == nil || current[key][column] != landed[key][column]:
 					hasConflict = true
-				} else if value != landed[key][column] {
+				default:
 					expected[key][column] = value
 				}
 			}

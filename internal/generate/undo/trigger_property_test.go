@@ -187,7 +187,8 @@ const (
 // compareUndoWithPlainSQL runs one case and returns its outcome.
 func (f *fixture) compareUndoWithPlainSQL(t *rapid.T) string {
 	pgtest.Execute(f.t, f.customer, triggerRowsSQL)
-	original := f.readTriggerState().selectApplicationColumns()
+	originalRows := f.readTriggerState()
+	original := originalRows.selectApplicationColumns()
 	source := drawScript(t, triggerStatementTemplates, 1, 4)
 	inverse := f.buildPlainInverse(source)
 	if inverse == "" {
@@ -202,6 +203,12 @@ func (f *fixture) compareUndoWithPlainSQL(t *rapid.T) string {
 	// The reference is valid if it keeps the customer's writes.
 	reference := f.tryPlainSQL(inverse)
 	isValid := len(conflicts) == 0 && reference != nil && maps.EqualFunc(merged, reference.selectApplicationColumns(), maps.Equal)
+	for key, row := range reference {
+		// A reinserted row has its original values, also if an earlier statement's trigger had changed one.
+		if strings.HasPrefix(key, "lines ") && original[key] != nil && landed[key] == nil {
+			row["was_large"] = originalRows[key]["was_large"]
+		}
+	}
 	const timesQuery = `SELECT coalesce(json_object_agg(id, first_line_at), '{}') FROM invoices`
 	firstLineTimes := pgtest.QueryValue[map[string]any](f.t, f.customer, timesQuery)
 
