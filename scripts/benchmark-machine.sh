@@ -9,7 +9,9 @@ print_usage() {
 
 		  compress DIRECTORY IMAGE:SIZE...  mount btrfs with zstd, on one loop file for each IMAGE
 		  template SIZE                     create the dataset, and serve it
-		  clone NAME SOURCE [COMPRESSED]    become a standby of SOURCE, with its cold files in COMPRESSED
+		  clone NAME SOURCE [COMPRESSED [SECOND]]
+		                                    become a standby of SOURCE, with its cold files in COMPRESSED,
+		                                    and as many other full segments as fit in the directory SECOND
 		  promote HOST...                   promote the standby with the most WAL; the others follow it
 		  rejoin NAME PRIMARY               rewind a killed primary, and make it a standby
 		  limit-memory MEGABYTES            occupy all other memory; 0 releases it
@@ -92,13 +94,28 @@ write_settings() {
 	END
 }
 
-# The files that the load never writes: the ledger's full segments, the cards, and the TOASTed values.
-list_cold_files() {
+# Usage: list_files HOST CONDITION
+list_files() {
 	run_query "$1" "
 		SELECT path FROM pg_class c LEFT JOIN pg_index i ON i.indexrelid = c.oid, generate_series(0, (pg_relation_size(c.oid) - 1) >> 30) segment,
 		  concat_ws('.', pg_relation_filepath(c.oid), nullif(segment, 0)) path
-		WHERE pg_relation_size(c.oid) > 2^26 AND (starts_with(c.relname, 'card') OR c.relkind = 't'
-		  OR starts_with(c.relname, 'ledger') AND i.indisprimary IS NOT FALSE AND (pg_stat_file(path)).size = 2^30)"
+		WHERE pg_relation_size(c.oid) > 2^26 AND ($2)"
+}
+
+is_full_segment="(pg_stat_file(path)).size = 2^30"
+# The load never writes the cards, the TOASTed values, the ledger's full segments and the upper half of the accounts, and rarely the customers' indexes.
+is_cold="starts_with(c.relname, 'card') OR c.relkind = 't' OR starts_with(c.relname, 'customers') AND c.relkind = 'i'
+	OR $is_full_segment AND (starts_with(c.relname, 'ledger') AND i.indisprimary IS NOT FALSE OR c.relname = 'accounts' AND segment * 2^31 > pg_relation_size(c.oid))"
+
+# Usage: bind_files DIRECTORY, with paths on standard input
+# PostgreSQL does not notice a bind mount on a file, whereas pg_basebackup would skip a symbolic link.
+bind_files() {
+	local path
+	while read -r path; do
+		install -D /dev/null "$1/$path"
+		install -D /dev/null "$data_directory/$path"
+		mount --bind "$1/$path" "$data_directory/$path"
+	done
 }
 
 start_standby() {
@@ -110,16 +127,10 @@ start_standby() {
 	control_server start
 }
 
-# PostgreSQL does not notice a bind mount on a file, whereas pg_basebackup would skip a symbolic link.
 clone_server() {
-	local path paths=
 	mkdir --mode 700 "$data_directory"
-	[ $# -lt 3 ] || paths=$(list_cold_files "$2")
-	for path in $paths; do
-		install -D /dev/null "$3/$path"
-		install -D /dev/null "$data_directory/$path"
-		mount --bind "$3/$path" "$data_directory/$path"
-	done
+	[ $# -lt 3 ] || list_files "$2" "$is_cold" | bind_files "$3"
+	[ $# -lt 4 ] || list_files "$2" "$is_full_segment AND NOT ($is_cold)" | sed --quiet "1,$(($(df --output=avail "$4" | tail --lines 1) >> 20))p" | bind_files "$4"
 	pg_basebackup --dbname "$(format_url postgres "$2")" --pgdata - --format tar --wal-method fetch --checkpoint fast --no-manifest \
 		--compress server-zstd:level=1,workers=4 |
 		zstd --decompress | tar --extract --record-size 1M --read-full-records --overwrite --exclude log --directory "$data_directory"
@@ -163,7 +174,7 @@ fail_over_periodically() {
 		sleep 2
 		postmaster=$(head --lines 1 "$data_directory/postmaster.pid")
 		kill -STOP "$postmaster"
-		pgrep --parent "$postmaster" | xargs kill -KILL "$postmaster"
+		pgrep --parent "$postmaster" | xargs kill -KILL "$postmaster" || true # A child can exit before its signal.
 		primary=$(promote_standby "${@:3}" | tail --lines 1)
 		tail --pid "$postmaster" --follow /dev/null
 		rm --recursive "$data_directory"
@@ -244,7 +255,7 @@ run_branch_host() {
 case $1:$(($# - 1)) in
 compress:[2-9]) mount_compressed "${@:2}" ;;
 template:1) create_template "$2" ;;
-clone:[23]) clone_server "${@:2}" ;;
+clone:[2-4]) clone_server "${@:2}" ;;
 promote:[1-9]) promote_standby "${@:2}" ;;
 rejoin:2) rejoin_cluster "${@:2}" ;;
 limit-memory:1) limit_memory "$2" ;;
