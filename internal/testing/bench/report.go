@@ -37,7 +37,11 @@ type Report struct {
 	Misses []ProposalSummary `json:"misses"`
 	// Slowest lists the proposals with the longest time from submission to verdict.
 	Slowest []ProposalSummary `json:"slowest"`
+	// Proposals lists every submitted one, in the order of submission.
+	Proposals []ProposalTimes `json:"proposals,omitempty"`
 
+	// FailureCounts counts the failed landing attempts by their detail, in which N replaces each number.
+	FailureCounts map[string]int `json:"failure_counts,omitempty"`
 	// Stages has the attempts of all proposals, by stage and outcome.
 	Stages map[string]*StageFigures `json:"stages,omitempty"`
 	// UnfinishedCount counts the proposals that were open, or not yet submitted,
@@ -155,6 +159,7 @@ func (r *Report) addBareLatency(proposal workload.Proposal, duration time.Durati
 }
 
 func (r *Report) addOutcomes(outcomes []outcome) {
+	r.Proposals = listProposalTimes(outcomes)
 	groups := map[string][]outcome{}
 	for _, outcome := range outcomes {
 		if outcome.burstDuration > 0 {

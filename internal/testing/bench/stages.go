@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	beforeReportStage  = "submit to report: outside attempts"
 	beforeVerdictStage = "land to verdict: outside attempts"
 )
+
+const failureCauseCount = 8
+
+var numberPattern = regexp.MustCompile(`\d+(\.\d+)?`)
 
 // StageFigures summarizes the attempts of one stage that had one outcome.
 type StageFigures struct {
@@ -51,6 +56,7 @@ func (r *Report) addStages(outcome outcome) {
 			name = "repeated " + name
 		}
 		add(name, duration, attempt.Detail)
+		r.addFailureCause(attempt)
 	}
 	add(beforeReportStage, beforeReport, "")
 	if outcome.landDuration > 0 {
@@ -63,5 +69,27 @@ func (r *Report) writeStages(out io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Stages)) {
 		figures := r.Stages[name]
 		fmt.Fprintf(out, "%s\t%d\t%s\t%.1f\t%s\n", name, figures.Duration.GetCount(), formatLatency(figures.Duration), figures.TotalSeconds, formatLargest(figures.KindCounts, 3))
+	}
+	r.writeFailureCauses(out)
+}
+
+func (r *Report) addFailureCause(attempt model.Attempt) {
+	if attempt.Stage != model.StageLanding || attempt.Outcome == "committed" {
+		return
+	}
+	if r.FailureCounts == nil {
+		r.FailureCounts = map[string]int{}
+	}
+	r.FailureCounts[numberPattern.ReplaceAllString(attempt.Detail, "N")]++
+}
+
+func (r *Report) writeFailureCauses(out io.Writer) {
+	causes := slices.Sorted(maps.Keys(r.FailureCounts))
+	slices.SortStableFunc(causes, func(a, b string) int { return r.FailureCounts[b] - r.FailureCounts[a] })
+	if len(causes) > 0 {
+		fmt.Fprint(out, "\nMost frequent causes of failed landing attempts\n")
+	}
+	for _, cause := range causes[:min(len(causes), failureCauseCount)] {
+		fmt.Fprintf(out, "%7d  %.200s\n", r.FailureCounts[cause], cause)
 	}
 }

@@ -38,6 +38,9 @@ type outcome struct {
 	// response is the last record that a server returned. It can be nil if err is not.
 	response *model.Proposal
 	err      error
+	// submittedAt is the time of the first request.
+	submittedAt time.Time
+	isInBurst   bool
 	// rehearseDuration runs from the submission to the report, and landDuration
 	// from the landing request to the verdict.
 	rehearseDuration, landDuration time.Duration
@@ -131,6 +134,7 @@ func (s *submitter) submitBatch(ctx context.Context, batch []workload.Proposal) 
 	for index, proposal := range batch {
 		members.Go(func() {
 			outcomes[index] = s.submitProposal(ctx, proposal)
+			outcomes[index].isInBurst = len(batch) == BurstSize
 			s.updateProgress(func(progress *ProposalProgress) { progress.EndedCount++ })
 		})
 	}
@@ -157,6 +161,7 @@ func (s *submitter) submitProposal(runContext context.Context, proposal workload
 
 	s.updateProgress(func(progress *ProposalProgress) { progress.RehearsingCount++ })
 	startTime := time.Now()
+	result.submittedAt = startTime
 	response, err := s.api.Rehearse(ctx, client.Submission{Source: source, IdempotencyKey: proposal.Name}, recordResponse)
 	result.rehearseDuration = time.Since(startTime)
 	recordResponse(response)

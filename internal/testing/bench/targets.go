@@ -41,6 +41,11 @@ func (r *Report) evaluateTargets() {
 	for _, class := range workload.Classes {
 		r.evaluateClass(class)
 	}
+	steady := measureSteadyLatency(r.Proposals, r.Events)
+	if r.Scenario.Duration > 0 && steady.GetCount() > 0 {
+		basis := fmt.Sprintf("%d proposals, p50 %.0f", steady.GetCount(), steady.GetMilliseconds(50))
+		r.addMaximum("small, outside faults and bursts: submit to verdict, p99 in ms", steady.GetMilliseconds(99), 1000, basis)
+	}
 	if len(r.BurstSeconds) > 0 && r.Scenario.ProposalCount == 0 {
 		r.addMaximum("slowest burst, s", slices.Max(r.BurstSeconds), 10, "")
 	}
