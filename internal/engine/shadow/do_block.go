@@ -18,7 +18,7 @@ import (
 
 // A DO block is a list of statements. Each value of a variable is a
 // local table with at most one row, and each condition that raises an error is a guard.
-// do_block_loop.go adds loops.
+// do_block_loop.go and batch_loop.go add loops.
 
 // errorLevel is that of RAISE EXCEPTION, from PostgreSQL's elog.h.
 const errorLevel = 21
@@ -52,6 +52,12 @@ type blockFields struct {
 	Then       []blockNode     `json:"then_body"`
 	Else       []blockNode     `json:"else_body"`
 	ElseIfs    []blockNode     `json:"elsif_list"`
+	IsExit     bool            `json:"is_exit"`
+	Label      string          `json:"label"`
+	Lower      blockNode       `json:"lower"`
+	Upper      blockNode       `json:"upper"`
+	Step       blockNode       `json:"step"`
+	IsReverse  bool            `json:"reverse"`
 	Fields     []struct {
 		Name string `json:"name"`
 	} `json:"fields"`
@@ -102,6 +108,10 @@ func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
 	}
 	if len(block.datums) > 1 && hasDeclaredCollation(body) {
 		return newBlockObstacle("a variable that is declared with COLLATE")
+	}
+	isBatchLoop, err := block.addBatchLoop(ctx, action.Body)
+	if isBatchLoop {
+		return err
 	}
 	// The first variable is FOUND.
 	for _, datum := range block.datums[1:] {
@@ -207,7 +217,7 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 		}
 		return b.addCondition(ctx, `(`+fields.Condition.getSQL()+`) IS NOT TRUE`, fields.Else)
 	}
-	return newBlockObstacle("a loop that is not over a query, a cursor, a nested block, a call or dynamic SQL")
+	return newBlockObstacle("a loop that is neither over a query nor over plain batches, a cursor, a nested block, a call or dynamic SQL")
 }
 
 // splitAssignment returns the variable and the expression of sql, which is "name := expression".

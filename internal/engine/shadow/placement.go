@@ -82,6 +82,7 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 		return nil, err
 	}
 	analyzed := &analyzedSQL{boundSQL: analysis.SQL}
+	p.boundOIDs = addDistinct(p.boundOIDs, analysis.InlinedFunctionOIDs...)
 	texts := []string{analysis.SQL}
 	for _, relation := range analysis.Relations {
 		if relation.Kind != relational.InputTemporary {

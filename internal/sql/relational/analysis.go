@@ -30,6 +30,8 @@ type Analysis struct {
 	Relations []*relation `json:"relations"`
 	// FunctionTables has, for each function that depends only on its arguments and on tables, those tables.
 	FunctionTables map[uint32][]uint32 `json:"function_tables"`
+	// InlinedFunctionOIDs are the functions whose calls SQL has as subqueries.
+	InlinedFunctionOIDs []uint32 `json:"inlined_function_oids,omitempty"`
 	// ColumnTypes has the types of computed columns, from the queries that TypeQueryHash identifies.
 	ColumnTypes   []*dataType `json:"column_types"`
 	TypeQueryHash string      `json:"type_query_hash"`
@@ -139,22 +141,39 @@ type analyzer struct {
 }
 
 func (a *analyzer) run(ctx context.Context, sql string) (*Analysis, error) {
-	a.result.FunctionTables = map[uint32][]uint32{}
-	err := runAndRollBack(ctx, a.connection, func() error {
-		bindable, err := a.prepareStatement(ctx, sql)
-		if err != nil {
-			return err
-		}
-		a.result.SQL, err = a.bind(ctx, bindable)
-		if err != nil {
-			return err
-		}
-		return a.describeColumns(ctx)
-	})
+	isCheck := a.result.IsCheck
+	err := a.analyzeStatement(ctx, sql, true)
+	_, isUnsupported := errors.AsType[*UnsupportedError](err)
+	if isUnsupported && len(a.result.InlinedFunctionOIDs) > 0 { // A call can have a rule that its query lacks.
+		a = &analyzer{connection: a.connection, result: &Analysis{IsCheck: isCheck}}
+		err = a.analyzeStatement(ctx, sql, false)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return a.result, nil
+}
+
+func (a *analyzer) analyzeStatement(ctx context.Context, sql string, inlinesFunctions bool) error {
+	a.result.FunctionTables = map[uint32][]uint32{}
+	return runAndRollBack(ctx, a.connection, func() error {
+		bindable, err := a.prepareStatement(ctx, sql)
+		if err != nil {
+			return err
+		}
+		bound, err := Bind(ctx, a.connection, bindable)
+		if err == nil && inlinesFunctions && slices.ContainsFunc(bound.Functions, Function.isStableSQL) {
+			bound, err = a.inlineFunctions(ctx, bound)
+		}
+		if err == nil {
+			err = a.addBound(ctx, bound)
+		}
+		if err != nil {
+			return err
+		}
+		a.result.SQL = bound.SQL
+		return a.describeColumns(ctx)
+	})
 }
 
 // prepareStatement returns sql in a form that Bind accepts, and creates the relations that this needs.
@@ -246,25 +265,21 @@ func (a *analyzer) addImage(ctx context.Context, image proposal.ImageReference) 
 	return fromItem, nil
 }
 
-// bind returns the bound form of sql, and adds its functions and relations to the result.
-func (a *analyzer) bind(ctx context.Context, sql string) (string, error) {
-	bound, err := Bind(ctx, a.connection, sql)
-	if err != nil {
-		return "", err
-	}
+// addBound adds the functions and relations of bound to the result.
+func (a *analyzer) addBound(ctx context.Context, bound *Bound) error {
 	for _, function := range bound.Functions {
-		err = a.addFunction(ctx, function)
+		err := a.addFunction(ctx, function)
 		if err != nil {
-			return "", err
+			return err
 		}
 	}
 	for _, oid := range bound.RelationOIDs {
-		err = a.addRelation(ctx, oid)
+		err := a.addRelation(ctx, oid)
 		if err != nil {
-			return "", err
+			return err
 		}
 	}
-	return bound.SQL, nil
+	return nil
 }
 
 func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
@@ -287,10 +302,15 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 			described.Obstacle = "subject to a policy that reads more than the row"
 		}
 	}
-	if described.Definition != "" {
-		described.Definition, err = a.bind(ctx, described.Definition)
+	if described.Definition == "" {
+		return nil
 	}
-	return err
+	definition, err := Bind(ctx, a.connection, described.Definition)
+	if err != nil {
+		return err
+	}
+	described.Definition = definition.SQL
+	return a.addBound(ctx, definition)
 }
 
 // queryCatalog scans the one value of a query that must not see the user's search path.
