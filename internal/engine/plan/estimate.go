@@ -144,6 +144,7 @@ func (e *estimate) divideQueryRepairs() (early, fenced time.Duration) {
 }
 
 func (e *estimate) addFence(repairDuration time.Duration) {
+	const inherentOverrunFactor = 4 // A peak of load during the rehearsal explains less.
 	risk := Risk{Kind: RiskFence, Rate: e.load.CommitRate, Window: fenceOverhead + repairDuration}
 	var longest time.Duration
 	for index, placement := range e.plan.Steps {
@@ -152,6 +153,7 @@ func (e *estimate) addFence(repairDuration time.Duration) {
 		if duration > longest {
 			longest = duration
 			risk.StepIndex = index
+			risk.IsInherent = e.steps[index].NeedsFence && duration > inherentOverrunFactor*e.load.FenceTimeout
 		}
 	}
 	if slices.ContainsFunc(e.plan.Steps, func(placement Placement) bool { return placement.UsesView }) {

@@ -65,6 +65,8 @@ type Risk struct {
 	Window time.Duration
 	// Hazard is the term itself: the try survives it with probability exp(-Hazard).
 	Hazard float64
+	// IsInherent is true for a RiskFence whose step must run whole in the fence, and takes several times FenceTimeout.
+	IsInherent bool
 }
 
 // Plan is the result of [Choose].
@@ -137,7 +139,7 @@ const retryDelay = 300 * time.Millisecond
 func (p *Plan) GetRetryTimeout(contentionTimeout time.Duration) time.Duration {
 	tryInterval := (p.TransactionDuration + retryDelay).Seconds()
 	// The time of a fence depends on the machine's load, which passes.
-	if p.Strategy == model.StrategyShadow || p.Risk.Kind == RiskFence || tryInterval/p.Chance < 2*contentionTimeout.Seconds() {
+	if p.Strategy == model.StrategyShadow || p.Risk.Kind == RiskFence && !p.Risk.IsInherent || tryInterval/p.Chance < 2*contentionTimeout.Seconds() {
 		return contentionTimeout
 	}
 	// The square root is the chance if every rate is half of its estimate.

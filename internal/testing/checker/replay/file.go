@@ -16,12 +16,17 @@ type section struct {
 	sql      string
 	// statements is sql of a change.
 	statements []statement
+	// variables is shared by the sections of a file. Each execution assigns a variable before it uses it.
+	variables scriptVariables
 }
 
 // splitFile is the checker's own reading of a file that pgland accepted, so it
 // validates nothing.
 func splitFile(source string) ([]section, error) {
-	source, copyData := extractCopyData(strings.TrimPrefix(source, "\ufeff"))
+	source, copyData, err := extractSQL(strings.TrimPrefix(source, "\ufeff"))
+	if err != nil {
+		return nil, err
+	}
 	scanned, err := pgquery.Scan(source)
 	if err != nil {
 		return nil, err
@@ -49,7 +54,9 @@ func splitFile(source string) ([]section, error) {
 		}
 	}
 	closeSection()
+	variables := scriptVariables{}
 	for index := 0; err == nil && index < len(sections); index++ {
+		sections[index].variables = variables
 		if sections[index].kind == "change" {
 			sections[index].statements, copyData, err = splitStatements(sections[index].sql, copyData)
 		}

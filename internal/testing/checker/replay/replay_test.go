@@ -74,6 +74,13 @@ var steps = []struct {
 			"UPDATE accounts SET balance = balance + length(note) FROM credits WHERE credits.id = accounts.id",
 		sql: "UPDATE accounts SET balance = balance + CASE id WHEN 3 THEN 21 ELSE 1 END WHERE id IN (3, 5)",
 	},
+	{
+		source: "\\set ON_ERROR_STOP on\n\\set id 3\nSELECT :id + 2 AS id, 'it''s' AS note, 'balance' AS name \\gset next_\n\\echo :next_id\n" +
+			"UPDATE accounts SET :\"next_name\" = length(:'next_note') WHERE id IN (:id, :next_id) \\g",
+		sql: "UPDATE accounts SET balance = 4 WHERE id IN (3, 5)",
+	},
+	{source: "SELECT 3 AS id \\gset\nUPDATE accounts SET balance = 6 WHERE id = :id", sql: "UPDATE accounts SET balance = 6 WHERE id = 5", expectedMismatch: "public.accounts"},
+	{source: "TRUNCATE ledger; INSERT INTO ledger (account_id, amount) VALUES (3, 2)", sql: "DELETE FROM ledger; INSERT INTO ledger (account_id, amount) VALUES (3, 2)"},
 	{sql: "UPDATE accounts SET id = 30 WHERE id = 7; UPDATE accounts SET id = 7 WHERE id = 8; UPDATE accounts SET id = 8 WHERE id = 30"},
 	{sql: "TRUNCATE events; INSERT INTO events VALUES ('b')"},
 }

@@ -24,6 +24,12 @@ FROM checker.images GROUP BY leaf, version HAVING count(*) = 1;
 CREATE FUNCTION checker.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET timezone = 'UTC' SET extra_float_digits = 1 AS $$
 BEGIN
+  IF TG_OP = 'TRUNCATE' THEN
+    EXECUTE format('INSERT INTO checker.images SELECT $1, tableoid, ctid, false, to_jsonb(t.*) FROM ONLY %s t', TG_RELID::regclass) USING TG_ARGV[0];
+    -- Later rows reuse these ctids.
+    UPDATE checker.images SET leaf = (SELECT 4294967295 - count(*) FROM checker.images) WHERE leaf = TG_RELID;
+    RETURN NULL;
+  END IF;
   IF TG_OP <> 'INSERT' THEN
     INSERT INTO checker.images VALUES (TG_ARGV[0], TG_RELID, OLD.ctid, false, to_jsonb(OLD));
   END IF;
@@ -52,6 +58,8 @@ BEGIN
   FROM checker.tables WHERE NOT relispartition ORDER BY relname, pg_table_is_visible(oid) DESC;
   FOR target IN SELECT * FROM checker.tables WHERE relkind = 'r' LOOP
     EXECUTE format($sql$CREATE OR REPLACE TRIGGER checker_capture AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+      WHEN (current_setting('checker.now', true) <> '') EXECUTE FUNCTION checker.capture_row(%L)$sql$, target.name, target.root);
+    EXECUTE format($sql$CREATE OR REPLACE TRIGGER checker_truncate BEFORE TRUNCATE ON %s
       WHEN (current_setting('checker.now', true) <> '') EXECUTE FUNCTION checker.capture_row(%L)$sql$, target.name, target.root);
     EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER checker_capture', target.name);
   END LOOP;

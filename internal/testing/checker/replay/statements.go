@@ -16,20 +16,44 @@ type statement struct {
 	isCopy bool
 	// copyData has the rows of COPY ... FROM STDIN.
 	copyData string
+	// variablePrefix is the argument of the \gset that ends the statement, or nil.
+	variablePrefix *string
 }
 
-// extractCopyData returns source without the rows of its COPY statements, and those rows in the order of the statements.
-func extractCopyData(source string) (sql string, copyData []string) {
+// extractSQL returns source without its meta-commands and the rows of its COPY statements, and those rows in the order of the statements.
+// Each \gset becomes a statement after its own, and each use of its variables a placeholder.
+func extractSQL(source string) (sql string, copyData []string, err error) {
+	script, err := psql.Resolve(source, psql.Options{})
+	if err != nil {
+		return "", nil, err
+	}
 	var text strings.Builder
-	for segment := range psql.NewScanner(source).ListSegments {
-		if segment.Kind == psql.SegmentData {
+	var results psql.ResultTracker
+	for segment := range psql.NewScanner(script.Text).ListSegments {
+		replacement := segment.Text
+		switch segment.Kind {
+		case psql.SegmentData:
 			data, _ := segment.GetData()
 			copyData = append(copyData, data)
-		} else {
-			text.WriteString(segment.Text)
+			continue
+		case psql.SegmentCommand:
+			replacement, err = translateCommand(segment, &results)
+			if err != nil {
+				return "", nil, err
+			}
+			text.WriteString(replacement)
+			continue
+		case psql.SegmentVariable:
+			variable, isAssigned := results.FindVariable(segment.Text)
+			if isAssigned {
+				replacement = formatPlaceholder(variable.Name, segment.Text[1])
+			}
+		case psql.SegmentSQL:
 		}
+		results.AddSQL(replacement)
+		text.WriteString(replacement)
 	}
-	return text.String(), copyData
+	return text.String(), copyData, nil
 }
 
 // splitStatements omits BEGIN, COMMIT and savepoints, which pgland ignores and which would end the checker's
@@ -45,7 +69,10 @@ func splitStatements(sql string, copyData []string) (statements []statement, rem
 			next.copyData = copyData[0]
 			copyData = copyData[1:]
 		}
-		if parsed.Stmt.GetTransactionStmt() == nil {
+		prefix, isAssignment := strings.CutPrefix(parsed.Stmt.GetVariableShowStmt().GetName(), assignmentMarker)
+		if isAssignment {
+			statements[len(statements)-1].variablePrefix = &prefix
+		} else if parsed.Stmt.GetTransactionStmt() == nil {
 			statements = append(statements, next)
 		}
 	}
@@ -54,13 +81,17 @@ func splitStatements(sql string, copyData []string) (statements []statement, rem
 
 // executeChange executes the statements of change as role.
 func executeChange(ctx context.Context, transaction pgx.Tx, role string, change section) error {
+	variables := change.variables
 	_, err := transaction.Exec(ctx, "SET LOCAL SESSION AUTHORIZATION "+pgx.Identifier{role}.Sanitize())
 	for index := 0; err == nil && index < len(change.statements); index++ {
 		next := change.statements[index]
-		if next.isCopy {
+		switch {
+		case next.isCopy:
 			_, err = transaction.Conn().PgConn().CopyFrom(ctx, strings.NewReader(next.copyData), next.sql)
-		} else {
-			_, err = transaction.Exec(ctx, next.sql)
+		case next.variablePrefix != nil:
+			err = variables.assignResult(*next.variablePrefix, transaction.Conn().PgConn().ExecParams(ctx, variables.substitute(next.sql), nil, nil, nil, nil).Read())
+		default:
+			_, err = transaction.Exec(ctx, variables.substitute(next.sql))
 		}
 	}
 	return err
