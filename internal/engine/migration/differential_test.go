@@ -92,6 +92,8 @@ var realFiles = []string{
 	DROP INDEX IF EXISTS ledger_account_id_idx, missing;
 	ALTER TABLE terms DROP CONSTRAINT terms_label_key;
 	ALTER TABLE accounts DROP CONSTRAINT accounts_term_id_fkey, ADD FOREIGN KEY (term_id) REFERENCES terms ON DELETE SET NULL;
+	ALTER TABLE terms RENAME TO periods;
+	CREATE EXTENSION IF NOT EXISTS plpgsql;
 	CREATE SCHEMA archive;
 	CREATE DOMAIN archive.amount AS int CHECK (VALUE >= 0);`,
 	`SET search_path = "Other";

@@ -47,6 +47,13 @@ func (r *Rehearser) checkFunctions(ctx context.Context, current *session, statem
 			refusal.Message = fmt.Sprintf("the function %s cannot be replaced in a migration, because %s relies on its present results", name, *found)
 			refusal.Hint = "Give the new function another name, or replace it with your migration tool."
 		}
+	case tree.GetCreateExtensionStmt() != nil:
+		err = current.GetConnection().QueryRow(ctx, `SELECT CASE count(*) WHEN 0 THEN $1::pg_catalog.text END FROM pg_catalog.pg_extension WHERE extname = $1`,
+			tree.GetCreateExtensionStmt().Extname).Scan(&found)
+		if found != nil {
+			refusal.Message = fmt.Sprintf("the extension %s is not installed, and a migration cannot run its script", *found)
+			refusal.Hint = "Have an administrator install it, and submit the file again."
+		}
 	case r.hasDefinedFunction:
 		err = current.GetConnection().QueryRow(ctx, findStoredCodeSQL, schemastep.ListEvaluatedNames(tree)).Scan(&found)
 		if found != nil {

@@ -195,10 +195,23 @@ func TestSchemaSessionRunsNoFunctionOfTheFile(t *testing.T) {
 	const definition = "CREATE OR REPLACE FUNCTION score(accounts) RETURNS int IMMUTABLE RETURN 1;\n"
 	for sql, message := range map[string]string{
 		`CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN upper($1)`: "index plans_fold_idx relies on",
+		`CREATE EXTENSION IF NOT EXISTS citext`:                                         "citext is not installed",
 		definition + `CREATE INDEX ON accounts ((accounts.score))`:                      "would evaluate score",
 		definition + `ALTER TABLE plans ADD CHECK (fold(name) <> '')`:                   "would evaluate fold",
 	} {
 		_, err := f.newRehearser().Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
 		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, message)
+	}
+}
+
+func TestRenamedObjectIsStillTheExistingOne(t *testing.T) {
+	f := newFixture(t)
+	rehearser := f.newRehearser()
+	_, err := rehearser.Apply(t.Context(), f.parseMigration(`ALTER TABLE plans RENAME TO offers; ALTER TABLE offers RENAME name TO label`).Sections[0].SchemaStatements)
+	require.NoError(t, err)
+	require.Equal(t, []string{"public.offers", "public.plans"}, rehearser.ChangedTables)
+	for _, sql := range []string{`GRANT SELECT ON offers TO PUBLIC`, `GRANT SELECT (label) ON offers TO PUBLIC`} {
+		_, err = rehearser.Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
+		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "would change the privileges")
 	}
 }

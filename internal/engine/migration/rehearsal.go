@@ -106,6 +106,15 @@ func (r *Rehearser) applyStatement(ctx context.Context, current *session, statem
 	if err != nil {
 		return nil, err
 	}
+	// The approval requirements for a table's earlier name apply too.
+	for _, table := range observation.ListRenamedTables() {
+		var name string
+		err = current.GetConnection().QueryRow(ctx, `SELECT pgland.format_table_name($1, $2)`, table.Schema, table.Table).Scan(&name)
+		if err != nil {
+			return nil, err
+		}
+		r.ChangedTables = append(r.ChangedTables, name)
+	}
 	err = current.GetConnection().QueryRow(ctx, `
 		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_catalog.pg_partition_root(changed), changed) FROM pg_catalog.unnest($1::pg_catalog.oid[]) changed)

@@ -76,7 +76,7 @@ func TestMigrationRejectsAStatementWithItsLine(t *testing.T) {
 		first + "ALTER TABLE t ADD b bigserial":                                                    "would rewrite the table",
 		first + "ALTER TABLE t ADD b int GENERATED ALWAYS AS IDENTITY":                             "would rewrite the table",
 		first + "ALTER TABLE t ADD EXCLUDE (a WITH =)":                                             "exclusion constraint",
-		first + "ALTER TABLE t RENAME TO u":                                                        "no migration step",
+		first + "ALTER TABLE t SET SCHEMA u":                                                       "no migration step",
 		first + "ALTER TABLE t DISABLE TRIGGER ALL":                                                "pgland:skip-trigger",
 		first + "ALTER TABLE t DISABLE TRIGGER a; DELETE FROM t":                                   "would stay disabled",
 		"\n\nCREATE FUNCTION f() RETURNS int RETURN 1":                                             "add the line `-- pgland:migration`",

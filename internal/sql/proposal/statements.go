@@ -108,6 +108,10 @@ func (p *fileParser) translateStatement(statement fileStatement, line int) ([]st
 	if truncation := statement.node.GetTruncateStmt(); p.validator.truncatesExistingTables(truncation) {
 		return p.translateTruncate(truncation, line)
 	}
+	if texts, isTranslated := translateAdvisoryLock(statement.node); isTranslated {
+		p.addNote(line, advisoryLockNote)
+		return texts, nil
+	}
 	sql, commitLine := p.translateText(statement.node, statement.sql, statement.start)
 	block, usesResults := p.translateResults(fileStatement{node: statement.node, sql: sql, start: statement.start})
 	if sql != statement.sql {

@@ -17,8 +17,8 @@ const (
 	// maxBlockDepth limits DO blocks inside DO blocks.
 	maxBlockDepth = 8
 
-	copyMessage         = "COPY is not allowed in a DO block"
-	transactionMessage  = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction"
+	copyMessage         = "COPY is not allowed in a DO block; move it before the block"
+	transactionMessage  = "this form of transaction control is not allowed: pgland runs the whole proposal in one read-write transaction; delete it"
 	serializableMessage = "SERIALIZABLE is not supported: a landing sees every earlier commit, but cannot make an open transaction fail with 40001; " +
 		"use LOCK TABLE or FOR UPDATE to exclude open transactions"
 	rollbackToMessage = "ROLLBACK TO is not supported, because a landing would run the undone statements beside customers; delete it and the statements since its SAVEPOINT"
@@ -86,11 +86,11 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 			return transactionMessage
 		}
 		if node.Kind == pg.VariableSetKind_VAR_RESET_ALL {
-			return "RESET ALL is not allowed: it would reset settings that pgland controls"
+			return "RESET ALL is not allowed: it would reset settings that pgland controls; reset each setting by its name"
 		}
 		return checkSet(node)
 	case *pg.DeclareCursorStmt:
-		return selectMessage(syntax.IsHeldCursor(node), "cursors WITH HOLD are not allowed: they run at commit")
+		return selectMessage(syntax.IsHeldCursor(node), "cursors WITH HOLD are not allowed: they run at commit; delete WITH HOLD")
 	case *pg.TransactionStmt:
 		return cmp.Or(selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, rollbackMessage),
 			selectMessage(node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO, rollbackToMessage), transactionMessage)
@@ -101,13 +101,13 @@ func (v *validator) checkStatementType(statement *pg.Node, line int) string {
 	case *pg.ListenStmt, *pg.UnlistenStmt:
 		return "LISTEN and UNLISTEN are not allowed: they outlive the transaction; delete the statement"
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
-		return "PREPARE, EXECUTE and DEALLOCATE are not allowed: prepared statements outlive the transaction"
+		return "PREPARE, EXECUTE and DEALLOCATE are not allowed: prepared statements outlive the transaction; write the statement in place of each EXECUTE"
 	case *pg.CreateRoleStmt, *pg.AlterRoleStmt, *pg.AlterRoleSetStmt, *pg.DropRoleStmt, *pg.GrantStmt, *pg.GrantRoleStmt:
-		return "changes to roles and privileges are not allowed"
+		return "changes to roles and privileges are not allowed; delete the statement, and run it with your migration tool"
 	case *pg.RefreshMatViewStmt:
 		return selectMessage(!node.Concurrent, "REFRESH MATERIALIZED VIEW would block the view's readers; add CONCURRENTLY, or run it after the landing")
 	case *pg.ExplainStmt, *pg.DiscardStmt, *pg.CheckPointStmt, *pg.LoadStmt, *pg.AlterSystemStmt, *pg.ClusterStmt, *pg.ReindexStmt:
-		return "maintenance and session commands are not allowed: a proposal changes rows"
+		return "maintenance and session commands are not allowed: a proposal changes rows; delete the statement"
 	default:
 		return v.checkDefinition(node, line)
 	}
@@ -171,8 +171,11 @@ func checkFunction(call *pg.FuncCall) string {
 	if schema == serviceSchema && slices.Contains(assertionFunctions, name) {
 		return ""
 	}
+	if strings.HasPrefix(name, "pg_") && strings.Contains(name, "_advisory_") && isForbiddenFunction(name) {
+		return fmt.Sprintf("function %s is not allowed: its lock outlives the transaction, or its result depends on other sessions; use pg_advisory_xact_lock", name)
+	}
 	if name != "setval" && isForbiddenFunction(name) { // An execution replaces setval.
-		return fmt.Sprintf("function %s is not allowed: it is not transactional, or it acts outside the database", name)
+		return fmt.Sprintf("function %s is not allowed: it is not transactional, or it acts outside the database; call it after the landing, or use pgland:effect", name)
 	}
 	return checkSchema(schema)
 }
@@ -180,7 +183,7 @@ func checkFunction(call *pg.FuncCall) string {
 func checkSetting(name string) string {
 	name = strings.ToLower(name)
 	if name == "role" || name == "session_authorization" {
-		return "role changes are not allowed: a proposal runs as its submitter's role"
+		return "role changes are not allowed: a proposal runs as its submitter's role; delete the statement, and use a token with that role"
 	}
 	if name == "session_replication_role" {
 		return "changing session_replication_role is not allowed, because it also disables foreign keys; " + skipTriggerRemedy

@@ -20,7 +20,7 @@ var (
 func IsSchemaStatement(statement *pg.Node) bool {
 	switch syntax.Unwrap(statement).(type) {
 	case *pg.AlterTableStmt, *pg.IndexStmt, *pg.CreateStmt, *pg.CreateEnumStmt, *pg.AlterEnumStmt, *pg.CommentStmt, *pg.GrantStmt, *pg.RenameStmt,
-		*pg.CreateFunctionStmt, *pg.CreateTrigStmt, *pg.ViewStmt, *pg.CreateSeqStmt, *pg.CreateSchemaStmt, *pg.CreateDomainStmt, *pg.DropStmt:
+		*pg.CreateFunctionStmt, *pg.CreateTrigStmt, *pg.ViewStmt, *pg.CreateSeqStmt, *pg.CreateSchemaStmt, *pg.CreateDomainStmt, *pg.DropStmt, *pg.CreateExtensionStmt:
 		return true
 	}
 	return isSequenceOwnerChange(statement.GetAlterSeqStmt())

@@ -18,8 +18,9 @@ var (
 		pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE,
 		pg.ObjectType_OBJECT_TRIGGER, pg.ObjectType_OBJECT_DOMAIN,
 	}
-	// A table is not among these, because approval rules and declarations name it.
-	renamedTypes = []pg.ObjectType{pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER}
+	renamedTypes = []pg.ObjectType{
+		pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER,
+	}
 	grantedTypes = []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_TYPE}
 )
 
@@ -29,6 +30,8 @@ func isDefinition(statement *pg.Node) bool {
 		return true
 	case *pg.CreateSchemaStmt:
 		return len(node.SchemaElts) == 0 && node.Authrole == nil
+	case *pg.CreateExtensionStmt:
+		return node.IfNotExists
 	case *pg.AlterSeqStmt:
 		return isSequenceOwnerChange(node)
 	case *pg.RenameStmt:
@@ -77,6 +80,8 @@ func (p *planner) planDefinition(tree *pg.Node) {
 		if node.OldVal != "" {
 			description = "rename value " + node.OldVal + " of type " + name
 		}
+	case *pg.CreateExtensionStmt:
+		return // A rehearsal accepts it only if the extension exists.
 	case *pg.CreateFunctionStmt:
 		_, name := syntax.SplitName(node.Funcname)
 		description = "define function " + name

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -187,10 +188,8 @@ func ListChangedTables(initial, current []Object) (oids []uint32) {
 // checkExistingObjects rejects a rewrite of a table, the removal of data or of a primary key, and a change of older objects' privileges.
 func (o Observation) checkExistingObjects(statement *pg.Node) error {
 	after := indexObjects(o.After)
-	initial := indexObjects(o.Initial)
 	for _, object := range o.Before {
 		current, isPresent := after[object.getKey()]
-		_, isInitial := initial[object.getKey()]
 		switch {
 		case !isPresent:
 			if statement.GetRenameStmt() == nil && o.isIndispensable(object) {
@@ -198,11 +197,23 @@ func (o Observation) checkExistingObjects(statement *pg.Node) error {
 			}
 		case current.FileNode != object.FileNode:
 			return fmt.Errorf("it would rewrite the table %s.%s", object.Schema, object.Table)
-		case isInitial && current.OID == object.OID && current.Privileges != object.Privileges:
+		case current.OID == object.OID && current.Privileges != object.Privileges && slices.ContainsFunc(o.Initial, object.isSameObject):
 			return fmt.Errorf("it would change the privileges on %s, which the file does not create", object.describe())
 		}
 	}
 	return nil
+}
+
+// isSameObject compares two objects of one database, whatever their names are.
+func (o Object) isSameObject(other Object) bool {
+	columnNumber, _, _ := strings.Cut(o.Properties, " ")
+	return o.Kind == other.Kind && o.OID == other.OID && (o.Kind != kindColumn || strings.HasPrefix(other.Properties, columnNumber+" "))
+}
+
+// ListRenamedTables returns the tables that the statement has renamed, with their earlier names.
+func (o Observation) ListRenamedTables() []Object {
+	after := indexObjects(o.After)
+	return slices.DeleteFunc(slices.Clone(o.Before), func(object Object) bool { return !object.isTable() || after[object.getKey()].OID == object.OID })
 }
 
 // isIndispensable reports whether object, one of o.Before, is a primary key or stores data.
