@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its measur
 - [approval](approval.md): Approval and the review page
 - [attaching](attaching.md): Packaging, and attaching to an existing cluster
 - [baseline](baseline.md): The baseline for measurements
+- [batch-loops](batch-loops.md): Batch loops and STABLE functions
 - [benchmark-runs](benchmark-runs.md): Runs that did not finish, and runs at full size
 - [benchmark-workload](benchmark-workload.md): The benchmark's load and proposals
 - [branch-throughput](branch-throughput.md): Branch throughput, and freshness on a large database
@@ -41,6 +42,7 @@ Each file records one design decision: the problem, every option with its measur
 - [long-copies](long-copies.md): Copies of billions of rows
 - [loops](loops.md): Staging a loop by key
 - [majority-confirmation](majority-confirmation.md): Following the primary, and proving that a verdict is replicated
+- [migration-statements](migration-statements.md): More statements in migrations and scripts
 - [node-agent](node-agent.md): Fences on a primary without CPU time
 - [object-changes](object-changes.md): Backup tables, setval and view refreshes
 - [observed-reads](observed-reads.md): Observing the reads of procedural code
