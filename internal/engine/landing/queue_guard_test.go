@@ -2,6 +2,7 @@ package landing_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -154,4 +155,12 @@ func TestQueueIsAbandonedIfATriggerChangesAReadColumn(t *testing.T) {
 	_, err := f.attemptUntilVerdict(plain)
 	require.NoError(t, err)
 	assert.Equal(t, "{101,0}", f.queryText(`SELECT array_agg(balance ORDER BY id) FROM accounts WHERE id IN (2, 3)`))
+}
+
+func TestFileWithCopyDataGetsAQueue(t *testing.T) {
+	f := newFixture(t, noteTriggerSQL)
+	f.queuesUpdates = true
+	_, err := f.landWithQueue("COPY notes (account_id) FROM STDIN;\n"+strings.Repeat("7\n", 50)+"\\.\n", func() {})
+	require.NoError(t, err)
+	assert.Equal(t, f.queryText(`SELECT 100 + count(*) FROM notes WHERE account_id = 7`), f.queryText(`SELECT balance FROM accounts WHERE id = 1`))
 }

@@ -151,14 +151,21 @@ func (b *testBranch) land(options ...model.DraftOptions) string {
 // requires a refusal of the landing whose message contains expected.
 func (b *testBranch) requireStaleRead(customerSQL, expected string) {
 	b.t.Helper()
+	proposal := b.runAfter(customerSQL)
+	require.Equal(b.t, model.ReasonStaleRead, proposal.Reason, "%+v", proposal.Verdict.Refusal)
+	require.Contains(b.t, proposal.Verdict.Refusal.Message, expected)
+}
+
+// runAfter rehearses the record, executes customerSQL on the primary, and returns the proposal with its verdict.
+func (b *testBranch) runAfter(customerSQL string) *model.Proposal {
+	b.t.Helper()
 	proposal, err := b.fixture.api.Rehearse(b.t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
 	require.NoError(b.t, err)
 	require.Equal(b.t, model.StateRehearsed, proposal.State, "%+v", proposal.Verdict)
 	b.fixture.Exec(b.t, customerSQL)
 	proposal, err = b.fixture.api.Land(b.t.Context(), proposal.ID, nil)
 	require.NoError(b.t, err)
-	require.Equal(b.t, model.ReasonStaleRead, proposal.Reason, "%+v", proposal.Verdict.Refusal)
-	require.Contains(b.t, proposal.Verdict.Refusal.Message, expected)
+	return proposal
 }
 
 func execute(t *testing.T, connection *pgx.Conn, sql string, arguments ...any) {

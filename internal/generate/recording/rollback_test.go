@@ -2,6 +2,7 @@ package recording_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,15 +11,20 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, and returns their remedy.
+// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, besides
+// rolled-back procedural code, and returns their remedy.
 func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.DraftOptions) {
 	b.t.Helper()
+	readCount := 0
 	for _, problem := range b.getDraft(options).Problems {
-		require.Contains(b.t, problem.Cause, "read after a write that was rolled back")
+		if !strings.HasPrefix(problem.Cause, "it was rolled back") {
+			require.Contains(b.t, problem.Cause, "read after a write that was rolled back")
+			readCount++
+		}
 		require.Contains(b.t, problem.Cause, fmt.Sprint("--omit ", problem.Statement))
 		options.Omit = append(options.Omit, problem.Statement)
 	}
-	require.Len(b.t, options.Omit, expectedCount)
+	require.Equal(b.t, expectedCount, readCount)
 	return options
 }
 

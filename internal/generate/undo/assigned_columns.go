@@ -35,7 +35,7 @@ func (s *Schema) setAssignableColumns(tables []*table, source string) {
 			finder = s.findAssignments(source)
 		}
 		if !finder.isIncomplete {
-			t.assignableColumns = finder.listColumns(t)
+			t.assignableColumns = finder.listColumns(t, tables)
 		}
 	}
 }
@@ -53,8 +53,8 @@ func (s *Schema) findAssignments(source string) *assignmentFinder {
 	return finder
 }
 
-// listColumns returns the columns of t that a statement assigns, also through a partition or a parent, and those that a cascade can assign.
-func (f *assignmentFinder) listColumns(t *table) (columns []string) {
+// listColumns returns the columns of t that a statement assigns, also through a partition or a parent, and those that a cascade from one of writtenTables can assign.
+func (f *assignmentFinder) listColumns(t *table, writtenTables []*table) (columns []string) {
 	for _, relation := range f.schema.catalog.Tables {
 		for _, leaf := range f.schema.catalog.ListLeaves(relation.OID) {
 			if leaf.RootOID == t.OID {
@@ -63,7 +63,9 @@ func (f *assignmentFinder) listColumns(t *table) (columns []string) {
 		}
 	}
 	for _, key := range t.foreignKeys {
-		columns = mergeColumns(columns, key.Columns)
+		if slices.Contains(writtenTables, key.parent) {
+			columns = mergeColumns(columns, key.Columns)
+		}
 	}
 	return columns
 }
@@ -101,7 +103,11 @@ func (f *assignmentFinder) visitNode(node any) bool {
 		f.addTargets(node.Relation, nil)
 	case *pg.MergeStmt:
 		for _, clause := range node.MergeWhenClauses {
-			f.addTargets(node.Relation, clause.GetMergeWhenClause().TargetList)
+			targets := clause.GetMergeWhenClause().TargetList
+			if clause.GetMergeWhenClause().CommandType != pg.CmdType_CMD_UPDATE {
+				targets = nil
+			}
+			f.addTargets(node.Relation, targets)
 		}
 	case *pg.DoStmt:
 		for _, argument := range node.Args {

@@ -22,6 +22,8 @@ type change struct {
 	sharedColumns []string
 	// isFromTrigger is true if a trigger inserted or deleted the row.
 	isFromTrigger bool
+	// isReplaced is true if the proposal deleted the row and inserted its key again, in a table with triggers. It then owns every column.
+	isReplaced bool
 	// firstOwnVersion is the row before the proposal's first own write to it.
 	firstOwnVersion model.Row
 	// cascadedColumns get their original values from the update of a referenced key.
@@ -124,6 +126,12 @@ func (c *change) mergeOpposite(other *change) {
 		c.original = other.original
 	}
 	c.columns = filterColumns(mergeColumns(c.columns, other.columns), c.hasNetChange)
+	c.isReplaced = len(c.columns) > 0 && len(c.table.triggers) > 0
+	if c.isReplaced {
+		c.columns = filterColumns(c.table.storedColumns, func(column string) bool {
+			return c.hasNetChange(column) || !slices.Contains(c.table.Key, column) && !c.table.isIdentityColumn(column)
+		})
+	}
 	c.setTriggerColumns(filterColumns(c.table.storedColumns, c.hasNetChange))
 	c.isFromTrigger = false
 }

@@ -64,7 +64,7 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change) *ending {
 			e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
 		} else {
 			rows := f.writeChangeTable(t, tableChanges)
-			e.addQueries(valueCheckName, rows.formatValueQuery(), rows.formatReusedKeyQuery(), f.buildReattachedRowQuery(t, changesByTable))
+			e.addQueries(valueCheckName, rows.formatValueQuery(f.landingClock), rows.formatReusedKeyQuery(), f.buildReattachedRowQuery(t, changesByTable))
 			e.addQueries(proposal.TriggerCheckName, rows.formatCancellationQuery(f.landingClock))
 			if hasTriggers(tables) {
 				e.corrections = append(e.corrections, rows.formatCorrection())

@@ -60,6 +60,10 @@ func (t *table) listOwnColumns(changes []*change) []string {
 	})
 }
 
+func (r changeTable) hasReplacedRows() bool {
+	return slices.ContainsFunc(r.changes, func(c *change) bool { return c.isReplaced })
+}
+
 func (r changeTable) listAllDataColumns() []dataColumn {
 	columns := []dataColumn{{name: "operation", template: "''", getValue: func(c *change) *string {
 		if c.isFromTrigger {
@@ -67,6 +71,9 @@ func (r changeTable) listAllDataColumns() []dataColumn {
 		}
 		return new(string(landedOperations[c.getOperation()]))
 	}}}
+	if r.hasReplacedRows() {
+		columns = append(columns, dataColumn{name: "is_replaced", template: "true", getValue: func(c *change) *string { return new(strconv.FormatBool(c.isReplaced)) }})
+	}
 	emptyCounters := r.findEmptyCounters()
 	for _, name := range mergeColumns(r.Key, r.changedColumns) {
 		for _, prefix := range []string{prefixOriginal, prefixLanded} {
@@ -132,7 +139,7 @@ func (r changeTable) formatProblems(keyFormat, source, problemQuery string) stri
 func formatValues(rows []string) string { return "VALUES " + strings.Join(rows, ",\n    ") }
 
 // formatValueQuery finds the values that the proposal wrote and that have changed since.
-func (r changeTable) formatValueQuery() string {
+func (r changeTable) formatValueQuery(landingClock clockRange) string {
 	columns := r.listOwnColumns(filterChanges(r.changes, func(c *change) bool { return c.landed != nil }))
 	if len(columns) == 0 {
 		return ""
@@ -145,8 +152,9 @@ func (r changeTable) formatValueQuery() string {
 		landed := formatLiteral("{new}")
 		isChanged := before + " <> " + landed
 		if r.isTime(column) {
-			// If a trigger replaces the restored time with the clock, the undo overwrites nothing that the trigger would not.
-			isChanged += fmt.Sprintf("\n    AND (a.{column} IS DISTINCT FROM {old} AND %s) IS NOT TRUE", r.formatClockTest(column, "a.{column}", undoClock))
+			// A modification time is exempt: the landing, the later write and the undo's trigger have each left their clock in it.
+			isChanged += fmt.Sprintf("\n    AND (a.{column} IS DISTINCT FROM {old} AND %s\n    AND %s\n    AND %s) IS NOT TRUE", r.formatClockTest(column, "{new}", landingClock),
+				r.formatClockTest(column, "b.{column}", clockRange{start: landingClock.start, end: undoClock.end}), r.formatClockTest(column, "a.{column}", undoClock))
 		}
 		cells = append(cells, r.formatColumns([]string{column}, "", "({name}, CASE WHEN {changed} AND NOT ")+isAbsent+r.formatColumns([]string{column}, "",
 			fmt.Sprintf(" AND %s\n    THEN concat('is ', %s, ', but the landing left ', %s) END)", isChanged, before, landed)))
@@ -249,16 +257,33 @@ func (r changeTable) formatOtherColumnQuery() string {
 
 // formatCorrection returns the statement that sets the proposal's own values again where triggers have changed them, or "".
 // For example, a reinserted parent has its original count, and triggers then count its reinserted children again.
+//
+// A row that the proposal only updated keeps what the undo's triggers write, as in plain SQL, and the cancellation check
+// compares that. The exception is a shared column, which needs an accept directive in any case.
 func (r changeTable) formatCorrection() string {
-	columns := filterColumns(r.listOwnColumns(filterChanges(r.changes, func(c *change) bool { return c.original != nil })), func(column string) bool {
+	var sharedColumns []string
+	for _, c := range r.changes {
+		sharedColumns = mergeColumns(sharedColumns, c.sharedColumns)
+	}
+	reinserted := filterChanges(r.changes, func(c *change) bool { return c.isOwnDelete() || c.isReplaced })
+	columns := filterColumns(mergeColumns(r.listOwnColumns(reinserted), sharedColumns), func(column string) bool {
 		return !slices.Contains(r.Key, column) && !r.isIdentityColumn(column)
 	})
 	if len(columns) == 0 {
 		return ""
 	}
+	isReinserted := "u.operation = 'delete'"
+	if r.hasReplacedRows() {
+		isReinserted = "(u.operation = 'delete' OR u.is_replaced)"
+	}
+	var assignments []string
 	var conditions []string
 	for _, column := range columns {
 		isCompared := "{changed}"
+		if !slices.Contains(sharedColumns, column) {
+			isCompared += " AND " + isReinserted
+		}
+		assignments = append(assignments, r.formatColumns([]string{column}, "", "{column} = CASE WHEN "+isCompared+" THEN {old} ELSE t.{column} END"))
 		if r.isTime(column) {
 			// The trigger that has replaced the time in one update would replace it in the next too.
 			isCompared += " AND (u.operation = 'update' AND " + r.formatClockTest(column, "t.{column}", undoClock) + ") IS NOT TRUE"
@@ -266,5 +291,5 @@ func (r changeTable) formatCorrection() string {
 		conditions = append(conditions, r.formatColumns([]string{column}, "", isCompared+" AND "+formatLiteral("t.{column}")+" <> "+formatLiteral("{old}")))
 	}
 	return fmt.Sprintf("\n-- Triggers may have changed restored values.\nUPDATE %s t SET %s\nFROM %s u WHERE %s AND u.operation IN ('update', 'delete') AND (\n  %s);\n",
-		r.formatTarget(), r.formatAssignments(nil, columns), r.name, r.formatColumns(r.Key, " AND ", "t.{column} = {old}"), strings.Join(conditions, "\n  OR "))
+		r.formatTarget(), strings.Join(assignments, ",\n  "), r.name, r.formatColumns(r.Key, " AND ", "t.{column} = {old}"), strings.Join(conditions, "\n  OR "))
 }

@@ -160,3 +160,42 @@ func TestUndoOfAWriteThroughAnInsteadOfTriggerIsRefused(t *testing.T) {
 	_, err := f.buildUndo(t, writes)
 	require.ErrorContains(t, err, "only triggers changed values")
 }
+
+func TestUndoKeepsWhatItsTriggersDeriveFromLaterWrites(t *testing.T) {
+	const (
+		tableSQL = `CREATE TABLE tiers (id int PRIMARY KEY); INSERT INTO tiers VALUES (1), (2), (3);
+			CREATE TABLE members (id int PRIMARY KEY, points int, bonus int, tier int REFERENCES tiers); INSERT INTO members VALUES (1, 50, 0, 1), (2, 50, 0, 1);`
+		beforeSQL = tableSQL + `CREATE FUNCTION set_tier() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+			  IF (OLD.points, OLD.bonus) IS DISTINCT FROM (NEW.points, NEW.bonus) THEN NEW.tier := 1 + (NEW.points + NEW.bonus >= 100)::int; END IF;
+			  RETURN NEW; END';
+			CREATE TRIGGER set_tier BEFORE INSERT OR UPDATE OF points, bonus ON members FOR EACH ROW EXECUTE FUNCTION set_tier();`
+		afterSQL = tableSQL + `CREATE FUNCTION set_tier() RETURNS trigger LANGUAGE plpgsql AS
+			  'BEGIN UPDATE members SET tier = 1 + (points + bonus >= 100)::int WHERE id = NEW.id; RETURN NULL; END';
+			CREATE TRIGGER set_tier AFTER UPDATE ON members FOR EACH ROW WHEN (OLD.points + OLD.bonus <> NEW.points + NEW.bonus) EXECUTE FUNCTION set_tier();`
+		raise   = `UPDATE members SET points = 150 WHERE id = 1;`
+		replace = `DELETE FROM members WHERE id = 1; INSERT INTO members VALUES (1, 150, 0);`
+		bonus   = `UPDATE members SET bonus = 100 WHERE id = 1`
+		query   = `SELECT concat_ws(' ', points, tier) FROM members WHERE id = 1`
+		accept  = `-- pgland:accept public.members."tier"`
+	)
+	runUndoCases(t, map[string]undoCase{
+		"a foreign key":                  {schema: beforeSQL, change: raise, later: bonus, acceptLines: accept, query: query, expected: "50 2"},
+		"an assignment in another row":   {schema: beforeSQL, change: raise + `UPDATE members SET tier = 3 WHERE id = 2`, later: bonus, acceptLines: accept, query: query, expected: "50 2"},
+		"an AFTER trigger":               {schema: afterSQL, change: `UPDATE members SET points = 150, tier = 2 WHERE id = 1`, later: bonus, acceptLines: accept, query: query, expected: "50 2"},
+		"a replaced row":                 {schema: beforeSQL, change: replace, later: bonus, expected: `column "bonus"`},
+		"the same without a later write": {schema: beforeSQL, change: replace, query: query, expected: "50 1"},
+	})
+}
+
+func TestUndoKeepsALaterTimeThatATriggerWouldKeep(t *testing.T) {
+	const (
+		schema = `CREATE TABLE jobs (id int PRIMARY KEY, run_at timestamptz); INSERT INTO jobs VALUES (1, '2020-01-01');
+			CREATE FUNCTION clamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.run_at := greatest(NEW.run_at, now()); RETURN NEW; END';
+			CREATE TRIGGER clamp BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION clamp();`
+		later = `UPDATE jobs SET run_at = now() + '9 years'`
+	)
+	runUndoCases(t, map[string]undoCase{
+		"after a future time":  {schema: schema, change: `UPDATE jobs SET run_at = now() + '1 year'`, later: later, expected: "but the landing left"},
+		"after a clamped time": {schema: schema, change: `UPDATE jobs SET run_at = '2021-01-01'`, later: later, expected: "but the landing left"},
+	})
+}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/base/sliceset"
+	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -173,7 +174,7 @@ func isReservedName(node any) bool {
 	case *pg.CreateFunctionStmt:
 		_, name = syntax.SplitName(node.Funcname)
 	}
-	return strings.HasPrefix(name, "pgland_")
+	return strings.HasPrefix(name, "pgland_") && !strings.HasPrefix(name, proposal.CopyNamePrefix)
 }
 
 // isUnrepeatable reports whether node can have two results in one state of the database.

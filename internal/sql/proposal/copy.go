@@ -82,11 +82,14 @@ func (p *fileParser) translateCopy(statement *pg.CopyStmt, line int) ([]string, 
 		"SELECT pgland_item.* FROM (SELECT items FROM %s ORDER BY position) pgland_arrays, pg_catalog.unnest(pgland_arrays.items) pgland_item", dataTable)), nil
 }
 
+// CopyNamePrefix starts the name of each temporary table that replaces a COPY.
+const CopyNamePrefix = "pgland_input_"
+
 // FormatCopyRowTypeName returns the name of the temporary table whose row type the data of the COPY at line has.
-func FormatCopyRowTypeName(line int) string { return fmt.Sprint("pgland_copy_", line) }
+func FormatCopyRowTypeName(line int) string { return fmt.Sprint(CopyNamePrefix, "row_", line) }
 
 // FormatCopyDataName returns the name of the temporary table that holds the arrays of the COPY at line.
-func FormatCopyDataName(line int) string { return fmt.Sprint("pgland_data_", line) }
+func FormatCopyDataName(line int) string { return fmt.Sprint(CopyNamePrefix, "data_", line) }
 
 // joinIdentifiers quotes the names that are not empty.
 func joinIdentifiers(names []string, separator string) string {

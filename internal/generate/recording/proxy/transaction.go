@@ -153,7 +153,7 @@ func (s *session) discardWrites(firstIndex int) error {
 		entry.FollowsRolledBackWrite = entry.FollowsRolledBackWrite || followsWrite
 		followsWrite = followsWrite || entry.IsCommittedWrite()
 		entry.IsRolledBack = entry.IsWrite
-		if !entry.IsWrite || entry.HasReturnedValue() || entry.HasRowCount() {
+		if !entry.IsWrite || entry.HasResponse() {
 			current.entries = append(current.entries, entry)
 		}
 	}

@@ -11,8 +11,7 @@ import (
 
 const (
 	listSettingFunctionsSQL = `SELECT code FROM pgland.list_stored_code() code WHERE strpos(lower(code), 'set') > 0`
-	// buildCommitSQL fires the deferrable triggers, and restores their initial modes. The
-	// timing of other deferred constraints changes no row.
+	// buildCommitSQL fires the deferrable triggers, and restores their initial modes.
 	buildCommitSQL = `
 		SELECT concat('SET CONSTRAINTS ' || string_agg(name, ', ') || E' IMMEDIATE;\n',
 		              'SET CONSTRAINTS ' || string_agg(name, ', ') FILTER (WHERE condeferred) || E' DEFERRED;\n')

@@ -114,7 +114,7 @@ func newUndeclaredValueError(entry *Entry, valueDescription, unassertedFlags str
 
 // wrapInCountAssertion is wrapInAssertion for a statement that returns no rows.
 func (b *builder) wrapInCountAssertion(entry *Entry, root *pg.Node, sql string) string {
-	created := getFilledTable(root)
+	created := getFilledTable(entry, root)
 	write, hasTarget := syntax.Unwrap(root).(interface{ GetRelation() *pg.RangeVar })
 	switch {
 	case b.unasserted.numbers[entry.Number]:
@@ -196,9 +196,14 @@ func wrapInQuery(sql, columnList, targets string) string {
 	return fmt.Sprintf("%s%s%s AS (\n%s\n)\nSELECT %s\nFROM %[2]s", prefix, resultName, columnList, body, targets)
 }
 
-// getFilledTable returns the table that root certainly creates and fills, or nil.
-func getFilledTable(root *pg.Node) *pg.RangeVar {
-	if creation := root.GetCreateTableAsStmt(); creation != nil && !creation.IfNotExists && !creation.Into.SkipData {
+// getFilledTable returns the table that entry, whose tree is root, has created and filled, or nil.
+func getFilledTable(entry *Entry, root *pg.Node) *pg.RangeVar {
+	creation := root.GetCreateTableAsStmt()
+	if creation != nil {
+		_, existed := entry.TemporaryTables[creation.Into.Rel.Relname]
+		if creation.Into.SkipData || creation.IfNotExists && existed {
+			return nil
+		}
 		return creation.Into.Rel
 	}
 	query := root.GetSelectStmt()
@@ -210,7 +215,14 @@ func getFilledTable(root *pg.Node) *pg.RangeVar {
 
 func (s *Schema) hasVariableRowCount(root *pg.Node) bool {
 	if insert := root.GetInsertStmt(); insert != nil {
-		return !s.insertsEveryRow(insert.Relation) || insert.OnConflictClause != nil || insert.SelectStmt != nil && listValuesRows(insert) == nil
+		rows := listValuesRows(insert)
+		// A single row of VALUES can have a set-returning function.
+		canExpand := len(rows) == 1 && syntax.Contains(insert.SelectStmt, func(node any) bool {
+			call, _ := node.(*pg.FuncCall)
+			_, name := syntax.SplitName(call.GetFuncname())
+			return call != nil && slices.Contains(s.setReturningFunctions, name)
+		})
+		return !s.insertsEveryRow(insert.Relation) || insert.OnConflictClause != nil || insert.SelectStmt != nil && rows == nil || canExpand
 	}
 	return root.GetUpdateStmt() != nil || root.GetDeleteStmt() != nil || root.GetMergeStmt() != nil
 }

@@ -43,8 +43,10 @@ type builder struct {
 	// tableConnections maps each temporary table to the connection that created it.
 	tableConnections map[string]int64
 	temporaryTables  map[string]*temporaryTable
-	draws            drawHistory
-	computedSettings computedSettings
+	// hasProceduralCommitActions is Schema.hasCommitActions for the client's own code so far.
+	hasProceduralCommitActions bool
+	draws                      drawHistory
+	computedSettings           computedSettings
 }
 
 // BuildDraft returns the proposal file for entries, and its steps. options.Title is required.
@@ -64,6 +66,9 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 		b.addProblem(entry, b.addEntry(entry))
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
 		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
+		if entry.EndsTransaction && entry.Number < b.lastWriteNumber {
+			commitSQL = b.generated.schema.deferredCheckSQL + commitSQL + b.formatTemporaryTableAssertion(entry)
+		}
 		if commitSQL != "" {
 			b.write(entry, "\n-- The client committed here.\n"+commitSQL)
 			clear(b.assertedReads)
@@ -147,6 +152,7 @@ func formatHeader(options model.DraftOptions) string {
 
 func (b *builder) addEntry(entry *Entry) error {
 	b.generated.addEntry(entry)
+	b.hasProceduralCommitActions = b.hasProceduralCommitActions || mayDefineCommitAction(entry)
 	currentValueError := b.draws.checkCurrentValue(entry, b.generated.schema.usesCurrentValue)
 	root := parseEntry(entry)
 	isOmitted := slices.Contains(b.options.Omit, entry.Number)

@@ -161,6 +161,16 @@ func (e *Entry) HasReturnedValue() bool {
 	return e.Result != nil && !e.Result.IsVoid && (e.RowCount > 0 || !e.HasRowCount())
 }
 
+// HasResponse reports whether the client can learn something about the data from e. Procedural code can test the data and
+// raise an error, so even its success counts.
+func (e *Entry) HasResponse() bool { return e.HasReturnedValue() || e.HasRowCount() || e.canTestData() }
+
+// canTestData is true for a query, a procedure or a DO block, and for a statement that fills a table from a query.
+func (e *Entry) canTestData() bool {
+	root := parseEntry(e)
+	return root.GetSelectStmt() != nil || root.GetCallStmt() != nil || root.GetDoStmt() != nil || root.GetCreateTableAsStmt() != nil
+}
+
 // HasRowCount reports whether the statement is an INSERT, an UPDATE, a DELETE or a MERGE.
 func (e *Entry) HasRowCount() bool {
 	_, hasRowCount := syntax.Unwrap(parseEntry(e)).(interface{ GetReturningList() []*pg.Node })

@@ -53,6 +53,8 @@ func (s *Schema) needsRolledBackAssertion(entry *Entry, root *pg.Node) (bool, er
 	switch {
 	case entry.HasReturnedValue() && !returnsOnlyReservedKeys(entry):
 		return false, errors.New("it returned rows and was rolled back, so its response cannot be asserted; " + dryRunRemedy)
+	case entry.canTestData():
+		return false, errors.New("it was rolled back, so its response cannot be asserted; commit it, or " + dryRunRemedy)
 	case !s.hasVariableRowCount(root):
 		return false, nil
 	case entry.FollowsRolledBackWrite:

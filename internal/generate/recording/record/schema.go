@@ -26,6 +26,12 @@ type Schema struct {
 	skippingRelations []string
 	// ruleRelations names those with a rule on a write, which a WITH clause cannot contain.
 	ruleRelations []string
+	// setReturningFunctions has the unqualified names of those.
+	setReturningFunctions []string
+	// deferredCheckSQL checks the deferred constraints and restores their initial modes. It is empty if only triggers are deferrable.
+	deferredCheckSQL string
+	// hasCommitActions is true if stored code can create a temporary table with ON COMMIT.
+	hasCommitActions bool
 	// columnNames also covers views and partitions.
 	columnNames map[Column]columnName
 }
@@ -123,6 +129,18 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 		FROM pg_proc p WHERE provolatile = 'v' OR provolatile = 's' AND p.oid >= 16384`)
 	if _, err = pgx.ForEachRow(rows, []any{&schema.opaqueFunctions, &schema.usesCurrentValue, &schema.skippingRelations, &schema.ruleRelations}, func() error { return nil }); err != nil {
 		return nil, fmt.Errorf("read the volatile functions: %w", err)
+	}
+	err = database.QueryRow(ctx, `
+		SELECT ARRAY(SELECT DISTINCT proname::text FROM pg_proc WHERE proretset),
+		       EXISTS (SELECT FROM pgland.list_stored_code() code WHERE lower(code) LIKE ALL ('{%temp%, %commit%}')),
+		       CASE WHEN NOT coalesce(bool_or(contype <> 't'), false) THEN ''
+		            ELSE concat(E'SET CONSTRAINTS ALL IMMEDIATE;\n', 'SET CONSTRAINTS ' || CASE WHEN bool_and(condeferred) THEN 'ALL' ELSE
+		              string_agg(DISTINCT format('%I.%I', nspname, conname), ', ') FILTER (WHERE condeferred AND has_schema_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), n.oid, 'USAGE'))
+		            END || E' DEFERRED;\n') END
+		FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace WHERE condeferrable AND pgland.is_user_schema(nspname) AND NOT starts_with(conname, 'pgland_')`,
+		role).Scan(&schema.setReturningFunctions, &schema.hasCommitActions, &schema.deferredCheckSQL)
+	if err != nil {
+		return nil, fmt.Errorf("read the deferrable constraints: %w", err)
 	}
 	schema.columnNames, err = loadColumnNames(ctx, database)
 	return schema, err

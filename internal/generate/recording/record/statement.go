@@ -24,6 +24,9 @@ const (
 	ClassWrite
 )
 
+// accessShareLockMode is that mode's number in a LockStmt.
+const accessShareLockMode = 1
+
 // Statement is what the text of a statement says about it.
 type Statement struct {
 	SQL   string
@@ -98,8 +101,12 @@ func (s *Statement) classify(root *pg.Node) {
 	case *pg.VariableShowStmt:
 		s.Class, s.ShownSetting = ClassIgnored, node.Name
 	case *pg.DiscardStmt, *pg.ListenStmt, *pg.UnlistenStmt,
-		*pg.VacuumStmt, *pg.LockStmt, *pg.CheckPointStmt:
+		*pg.VacuumStmt, *pg.CheckPointStmt:
 		s.Class = ClassIgnored
+	case *pg.LockStmt:
+		if node.Mode == accessShareLockMode { // pg_dump takes it, and it excludes no writer.
+			s.Class = ClassIgnored
+		}
 	case *pg.SelectStmt:
 		s.Class, s.IsOrdered = ClassRead, hasOrder(node, nil)
 	case *pg.ExplainStmt:
@@ -197,6 +204,14 @@ func (s *Statement) inspectNode(node any) bool {
 		// These built-in functions change something without naming a table.
 		if name == "setval" || name == "pg_notify" || name == "lowrite" || strings.HasPrefix(name, "lo_") {
 			s.Class = ClassWrite
+		}
+		// An application's writers can rely on a lock, so the landing must take it too.
+		if strings.HasPrefix(name, "pg_advisory_xact_lock") {
+			s.Class = ClassWrite
+		}
+		if strings.HasPrefix(name, "pg_advisory_lock") || strings.HasPrefix(name, "pg_try_advisory_") {
+			s.Class = ClassWrite
+			s.Problem = "a landing cannot repeat " + name + "; use pg_advisory_xact_lock"
 		}
 		if (name == "set_config" || name == "current_setting") && len(node.Args) > 0 {
 			setting, _ := syntax.GetStringConstant(node.Args[0])

@@ -79,6 +79,22 @@ func (b *builder) formatCommitActions(entry *Entry) string {
 	return statements.String() + joinDeletions(deletions)
 }
 
+// mayDefineCommitAction reports whether entry is procedural code that can create a temporary table with ON COMMIT.
+func mayDefineCommitAction(entry *Entry) bool {
+	root := parseEntry(entry)
+	text := strings.ToLower(entry.SQL)
+	return (root.GetDoStmt() != nil || root.GetCreateFunctionStmt() != nil) && strings.Contains(text, "temp") && strings.Contains(text, "commit")
+}
+
+// formatTemporaryTableAssertion covers a table with ON COMMIT that procedural code creates only on the landing's data. No commit would drop it.
+func (b *builder) formatTemporaryTableAssertion(entry *Entry) string {
+	if !b.generated.schema.hasCommitActions && !b.hasProceduralCommitActions {
+		return ""
+	}
+	return fmt.Sprintf("SELECT pgland.assert_row_count('the temporary tables after statement %d', count(*), %d)\n"+
+		"FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r' AND NOT starts_with(relname, 'pgland_');\n", entry.Number, len(b.temporaryTables))
+}
+
 // joinDeletions returns one statement for all deletions, at whose end the foreign keys between their tables hold.
 func joinDeletions(deletions []string) string {
 	if len(deletions) == 0 {
