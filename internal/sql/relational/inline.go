@@ -130,8 +130,21 @@ func (a *analyzer) inlineCall(ctx context.Context, call *pg.FuncCall, function F
 	if hasOuterAggregate(subquery, bound.Functions, arguments) || !limitToFirstRow(subquery.GetSubLink().GetSubselect().GetSelectStmt(), bound.Functions) {
 		return nil, nil
 	}
-	syntax.Replace(subquery, func(node *pg.Node) *pg.Node { return proto.CloneOf(arguments[formatReference(node.GetColumnRef())]) })
+	substituteArguments(subquery, arguments)
 	return newCast(subquery, declared.ResultType), nil
+}
+
+// substituteArguments takes the result of mapArguments. An output column that is a parameter keeps the parameter's name.
+func substituteArguments(subquery *pg.Node, arguments map[string]*pg.Node) {
+	syntax.Walk(subquery, func(node any) bool {
+		target, _ := node.(*pg.ResTarget)
+		reference := target.GetVal().GetColumnRef()
+		if target.GetName() == "" && arguments[formatReference(reference)] != nil {
+			_, target.Name = syntax.SplitName(reference.Fields)
+		}
+		return true
+	})
+	syntax.Replace(subquery, func(node *pg.Node) *pg.Node { return proto.CloneOf(arguments[formatReference(node.GetColumnRef())]) })
 }
 
 // parseFunctionQuery returns nil unless the body of function is one query that only reads.
