@@ -143,14 +143,23 @@ func (j *job) listRepairedScripts() []*script {
 
 // beginBatch starts a transaction with one snapshot.
 func (j *job) beginBatch() *stagingBatch {
+	batch := j.beginUnverifiedBatch()
+	if j.id != 0 {
+		batch.Queue(verifyJobSQL, j.id, j.secret)
+	}
+	batch.queueEntry()
+	return batch
+}
+
+// beginUnverifiedBatch returns the start of a transaction, up to the statement that takes its snapshot. The caller omits
+// verify_job only directly after another call of it. Each write still requires the job's secret, and the swap verifies the schema.
+func (j *job) beginUnverifiedBatch() *stagingBatch {
 	batch := &stagingBatch{Batch: &pgx.Batch{}, job: j, mode: j.getMode()}
 	batch.Queue(beginStagingSQL)
 	if j.id != 0 {
 		// The lock precedes the snapshot, so no batch of a previous server commits after adopt_job.
 		batch.Queue(`LOCK TABLE ` + j.getProgressName() + ` IN ROW EXCLUSIVE MODE`)
-		batch.Queue(verifyJobSQL, j.id, j.secret)
 	}
-	batch.queueEntry()
 	return batch
 }
 

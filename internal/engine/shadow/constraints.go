@@ -86,7 +86,7 @@ func (t *table) countEntryWrites(index indexFacts) int {
 
 // selectLoadedRows returns a query for the live rows of the loaded keys.
 func (t *table) selectLoadedRows() string {
-	return t.expand(`SELECT t.* FROM {keys} k, LATERAL (SELECT * FROM {table} t WHERE {t=k} OFFSET 0) t`)
+	return t.expand(`SELECT t.* FROM {keys} k, LATERAL (%s) t`, t.formatRowSearch("*", "t", "k"))
 }
 
 // formatUncopiedConstraints returns the condition that a written row violates a constraint that the

@@ -13,7 +13,7 @@ const isHotEntrySQL = `pgland_transaction_id = (SELECT pgland_shadow.get_hot_row
 
 // formatLiveVersion returns a query for the version of the live row with the key of the row t.
 func (t *table) formatLiveVersion() string {
-	return t.expand(`(SELECT ROW(s.tableoid, s.ctid, s.xmin)::text FROM {table} s WHERE {s=t} LIMIT 1)`)
+	return "(" + t.formatRowSearch(`ROW(s.tableoid, s.ctid, s.xmin)::text`, "s", "t") + ")"
 }
 
 // formatIsOutdated returns the condition that the log's entry t needs a repair, given the versions in parameter $number.

@@ -29,8 +29,8 @@ const (
 	maxFencedRepair = 12 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
 	maxPartDuration = 18 * time.Millisecond
-	// isDrainedSQL is true if the process $2 waits for a table, and no other writes one of the tables $1.
-	isDrainedSQL = `SELECT bool_or(pid = $2 AND NOT granted) AND NOT bool_or(pid <> $2 AND relation = ANY ($1) AND mode = 'RowExclusiveLock' AND granted)
+	// isDrainedSQL is true if the process $2 waits for a table, and no other writes or locks rows of one of the tables $1.
+	isDrainedSQL = `SELECT bool_or(pid = $2 AND NOT granted) AND NOT bool_or(pid <> $2 AND relation = ANY ($1) AND mode IN ('RowShareLock', 'RowExclusiveLock') AND granted)
 		FROM pg_locks WHERE locktype = 'relation'`
 )
 
@@ -97,13 +97,14 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 	for _, t := range j.listLockedTables() {
 		names = append(names, "ONLY "+t.QualifiedName)
 	}
-	sql := beginStagingSQL + `; LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
+	lockSQL := `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
 	workers := j.workers[:max(len(j.roundTimes.parts), min(len(j.workers), 2))]
 	var group panics.Group
 	for _, worker := range workers {
 		group.Go(func() error {
-			_, err := worker.GetConnection().Exec(ctx, sql)
-			return err
+			batch := j.beginUnverifiedBatch()
+			batch.Queue(lockSQL)
+			return batch.send(ctx, worker)
 		})
 	}
 	if group.Wait() != nil {
@@ -126,12 +127,21 @@ func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session
 	if err != nil {
 		return err
 	}
-	current, err := s.beginRound(ctx, unlimitedEndID)
+	listing := s.beginUnverifiedBatch()
+	listing.queueEntry()
+	current, err := s.listRound(ctx, listing, unlimitedEndID)
 	if err != nil || current.keyCount > s.limits.maxDividedKeys {
 		return err
 	}
 	hotVersions := map[*script]*string{}
-	current.listing.queueHotVersions(hotVersions)
+	listing.queueHotVersions(hotVersions)
+	// The parts usually change the inputs of such a unit again, so only the fence evaluates it.
+	for unit, keys := range current.keys {
+		if unit.hasOneKey() && len(unit.inputs) > 0 && len(keys) > 0 {
+			listing.Queue(unit.deferKeys, keys)
+			delete(current.keys, unit)
+		}
+	}
 	err = s.repairInParts(ctx, current, workers)
 	if err == nil {
 		s.hotVersions = hotVersions

@@ -50,7 +50,7 @@ func (p *plan) formatIsUnchanged(t *table, isRange bool) string {
 		AND t.tableoid = ANY ((SELECT pgland.filter_unchanged_tables(ARRAY[%s]::pg_catalog.oid[], %[1]s))::pg_catalog.oid[]))`,
 		syntax.QuoteLiteral(p.program.OldestRunningXID), t.formatLeafOIDs())
 	if !isRange {
-		return t.expand(`EXISTS (SELECT FROM {table} t WHERE {t=s} AND %s OFFSET 0)`, isOld)
+		return `((` + t.formatRowSearch(isOld, "t", "s") + `) IS TRUE)`
 	}
 	var firstKey []string
 	var lastKey []string

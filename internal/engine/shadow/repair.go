@@ -95,7 +95,11 @@ type round struct {
 
 // beginRound omits the own keys of transactions from endID on. It leaves the first worker's transaction open, unless it fails.
 func (j *job) beginRound(ctx context.Context, endID string) (*round, error) {
-	batch := j.beginBatch()
+	return j.listRound(ctx, j.beginBatch(), endID)
+}
+
+// listRound is beginRound for a batch that has the start of the first worker's transaction.
+func (j *job) listRound(ctx context.Context, batch *stagingBatch, endID string) (*round, error) {
 	batch.snapshot = j.repairedSnapshot
 	current := &round{listing: batch, keys: map[*script][]string{}}
 	batch.Queue(selectSnapshotsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&current.snapshot, &current.ownSnapshot) })

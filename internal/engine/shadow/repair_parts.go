@@ -49,7 +49,8 @@ func (j *job) repairInParts(ctx context.Context, current *round, workers []*exec
 			startedAt := time.Now()
 			batch := current.listing
 			if index > 0 {
-				batch = j.beginBatch()
+				batch = j.beginUnverifiedBatch()
+				batch.queueEntry()
 			}
 			batch.queuePart(current, index, len(workers))
 			failures[index] = batch.commitAfterChecks(ctx, worker)

@@ -337,7 +337,7 @@ func (s *script) listRepairStatements(hasMirror bool) []string {
 
 // listOtherStatements returns those that only the workers repeat.
 func (s *script) listOtherStatements() []string {
-	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys, s.listLoggedKeys, s.listHotVersions, s.listRangeUpdates})
+	statements := slices.Concat(s.findNextKey[:], s.fillRange[:], []string{s.loadKeys, s.deferKeys, s.listLoggedKeys, s.listHotVersions, s.listRangeUpdates})
 	for _, step := range s.repairSteps {
 		statements = append(statements, step.deferSQL)
 	}

@@ -255,10 +255,10 @@ func isConflict(err error) bool {
 	return slices.Contains([]string{pgerrcode.SerializationFailure, pgerrcode.DeadlockDetected, pgerrcode.LockNotAvailable}, sqlstate.GetCode(err))
 }
 
-// send rolls back the transaction if it fails. worker can have begun that transaction already.
+// send rolls back the transaction if it fails. worker can have executed the result of beginUnverifiedBatch already.
 func (b *stagingBatch) send(ctx context.Context, worker *execution.Session) error {
 	if worker.GetConnection().PgConn().TxStatus() != 'I' && b.QueuedQueries[0].SQL == beginStagingSQL {
-		b.QueuedQueries = b.QueuedQueries[1:]
+		b.QueuedQueries = b.QueuedQueries[b.job.beginUnverifiedBatch().Len():]
 	}
 	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
 	if err != nil {
