@@ -156,7 +156,7 @@ func (s *swap) waitForWriters(ctx context.Context) (err error) {
 	deadline := time.Now().Add(maxDrainWait)
 	// A sleep would take longer than the query.
 	for isDrained := false; !isDrained && err == nil && time.Now().Before(deadline); {
-		err = s.control.QueryRow(ctx, isDrainedSQL, s.listSwappedOIDs(), s.backendPID).Scan(&isDrained)
+		err = s.control.QueryRow(ctx, isDrainedSQL, s.listLockedOIDs(), s.backendPID).Scan(&isDrained)
 	}
 	return err
 }
