@@ -91,7 +91,7 @@ type stagingBatch struct {
 // prepareStatements prepares every statement that the batches of a worker, or else those of the landing's session, repeat.
 func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWorker bool) error {
 	statements := []string{verifyJobSQL, enterSQL, leaveSQL, allowScansSQL, labelRowsSQL, j.formatUnseenDifferences()}
-	statements = slices.Concat(statements, []string{allowHashingSQL, selectSnapshotsSQL, selectClockSQL}, j.listMarkerStatements())
+	statements = slices.Concat(statements, []string{allowHashingSQL, selectSnapshotsSQL, selectClockSQL, j.formatProgressInsert()}, j.listMarkerStatements())
 	for _, s := range j.listRepairedScripts() {
 		statements = append(statements, s.listRepairStatements(isWorker)...)
 		if isWorker {

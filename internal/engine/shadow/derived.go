@@ -52,26 +52,6 @@ func (d *derivedTable) formatBlocks(rows string) string {
 	return fmt.Sprintf(`SELECT %s FROM (SELECT *, row_number() OVER () AS pgland_number FROM %s q) q GROUP BY 1, pgland_number / %d`, strings.Join(values, ", "), rows, maxBlockRows)
 }
 
-// formatBlockAddends returns a query for the addends in the blocks of those loaded keys that pgland_removed lacks.
-func (d *derivedTable) formatBlockAddends(w workspace) string {
-	var values []string
-	for _, name := range d.columns {
-		values = append(values, joinColumns("b", []string{name})+"[pgland_index]")
-	}
-	return fmt.Sprintf(`SELECT %s, k.%s FROM (SELECT * FROM (SELECT ROW(k.*)::text COLLATE "C" AS %[2]s FROM %s k OFFSET 0) k
-		  WHERE (%[2]s IN (SELECT %[2]s FROM pgland_removed)) IS NOT TRUE OFFSET 0) k,
-		LATERAL (SELECT *, unnest(array_positions(b.%[2]s, k.%[2]s)) AS pgland_index FROM %[4]s b WHERE pgland_block = %s) b`,
-		strings.Join(values, ", "), originColumn, d.owner.getKeysName(w), d.getBlocksName(w), formatBlockName("k."+originColumn))
-}
-
-// formatAddendStore returns common table expressions that follow pgland_removed, and store pgland_added.
-// A key that has lost all its addends gets a row of NULLs, which keeps its block obsolete.
-func (d *derivedTable) formatAddendStore(w workspace) string {
-	return fmt.Sprintf(`, pgland_obsolete AS (TABLE pgland_removed UNION ALL %s), pgland_stored AS (INSERT INTO %s TABLE pgland_added
-		UNION ALL SELECT %s* FROM (SELECT DISTINCT %s FROM pgland_obsolete WHERE (%[4]s IN (SELECT %[4]s FROM pgland_added)) IS NOT TRUE) k)`,
-		d.formatBlockAddends(w), d.getRowsName(w), strings.Repeat("NULL, ", len(d.columns)), originColumn)
-}
-
 // getReadName returns the table that other units read.
 func (d *derivedTable) getReadName(w workspace) string {
 	if d.totals != nil {
@@ -103,6 +83,7 @@ func (d *derivedTable) listJobTables(w workspace) []jobTable {
 		return []jobTable{rows, changes}
 	}
 	blocks := jobTable{"blocks", d.number, d.formatBlocks("(" + rows.query + ")"), [][]string{{"pgland_block"}}}
+	rows.query = d.formatAddendRows(`(SELECT true AS pgland_is_addend, * FROM (` + rows.query + `) q)`)
 	return []jobTable{rows, changes, blocks}
 }
 
@@ -116,6 +97,7 @@ func (d *derivedTable) formatStore(w workspace, kind stepKind) string {
 	case d.totals != nil && w.isRange:
 		blocks = fmt.Sprintf(`, pgland_blocks AS (INSERT INTO %s %s)`, d.getBlocksName(w), d.formatBlocks("pgland_added"))
 	case d.totals != nil:
+		return d.formatAddendRepair(w, added)
 	case w.isRange && kind == kindExport:
 		return fmt.Sprintf(`INSERT INTO %s %s`, d.getRowsName(w), added)
 	default:
@@ -127,12 +109,7 @@ func (d *derivedTable) formatStore(w workspace, kind stepKind) string {
 	transaction := `'0'::xid8`
 	if !w.isRange {
 		prefix += `, pgland_removed AS (` + d.owner.formatRemoval(w, d.getRowsName(w)) + ` RETURNING *)`
-		removed := "pgland_removed"
-		if d.totals != nil {
-			prefix += d.formatAddendStore(w)
-			removed = "pgland_obsolete"
-		}
-		changes += ` UNION ALL SELECT -1, * FROM ` + removed
+		changes += ` UNION ALL SELECT -1, * FROM pgland_removed`
 		transaction = `pg_current_xact_id()`
 	}
 	switch {

@@ -57,6 +57,9 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 	if err == nil && j.keptWorkspaces.truncateSQL == "" {
 		err = j.workers[0].GetConnection().QueryRow(ctx, formatClearingSQL).Scan(&j.keptWorkspaces.truncateSQL, &j.keptWorkspaces.deleteSQL)
 	}
+	for index := 0; err == nil && index < len(j.workers); index++ {
+		_, err = j.workers[index].GetConnection().Prepare(ctx, j.keptWorkspaces.deleteSQL, j.keptWorkspaces.deleteSQL)
+	}
 	if err != nil {
 		// Only some workers may have a workspace.
 		return &restartError{cause: err.Error(), isInterruption: j.hasLostSession(ctx)}

@@ -64,8 +64,12 @@ func (j *job) getProgressName() string { return fmt.Sprintf("pgland_shadow.progr
 
 func (b *stagingBatch) queueProgress(kind string, unitNumber int, texts ...*string) {
 	if b.job.id != 0 {
-		b.Queue(`INSERT INTO `+b.job.getProgressName()+` (kind, unit, texts) VALUES ($1, $2, $3)`, kind, unitNumber, texts)
+		b.Queue(b.job.formatProgressInsert(), kind, unitNumber, texts)
 	}
+}
+
+func (j *job) formatProgressInsert() string {
+	return `INSERT INTO ` + j.getProgressName() + ` (kind, unit, texts) VALUES ($1, $2, $3)`
 }
 
 // adoptJob takes over the proposal's unfinished job, if there is one.

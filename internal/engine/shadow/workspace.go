@@ -238,8 +238,13 @@ func (p *plan) listCaptureDefinitions(w workspace, t *table) []string {
 	for _, event := range []string{"UPDATE", "DELETE"} {
 		capture := w.expand(t, `INSERT INTO {replaced} SELECT current_setting('pgland.staged_statement')::integer, %t, %s FROM old_rows`,
 			event == "DELETE", t.formatComputedColumns(columns))
-		definitions = append(definitions, w.expand(t, `CREATE TRIGGER capture_%s AFTER %[1]s ON {work} REFERENCING OLD TABLE AS old_rows
-			WHEN (current_setting('pgland.staged_statement') <> '%s') EXECUTE FUNCTION pgland_shadow.execute_argument(%s)`, event, clearingPosition, syntax.QuoteLiteral(capture)))
+		// Unlike execute_argument, this function keeps its plan.
+		function := w.schema + "." + getRelationName("capture_"+strings.ToLower(event), t.OID)
+		definitions = append(definitions,
+			fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s`, function,
+				syntax.QuoteLiteral("#variable_conflict use_column\nBEGIN "+capture+"; RETURN NULL; END")),
+			w.expand(t, `CREATE TRIGGER capture_%s AFTER %[1]s ON {work} REFERENCING OLD TABLE AS old_rows
+				WHEN (current_setting('pgland.staged_statement') <> '%s') EXECUTE FUNCTION %s()`, event, clearingPosition, function))
 	}
 	if len(t.triggers) > 0 {
 		definitions = append(definitions, w.expand(t, `CREATE TRIGGER protect AFTER UPDATE ON {work} FOR EACH ROW WHEN (NOT record_image_eq(ROW(%s), ROW(%s)))
