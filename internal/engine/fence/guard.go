@@ -151,6 +151,12 @@ func (g *Guard) WithInterrupt(ctx context.Context) (context.Context, context.Can
 	}
 }
 
+// QueueCommitStart precedes the last statements of a fence, if those take about as long as the time between
+// the watchdog's interrupt and its termination of the session. From here on, only that termination ends the fence.
+func (g *Guard) QueueCommitStart(batch *pgx.Batch) {
+	batch.Queue(`SELECT pgland.finish_fence($1)`, g.watchKey)
+}
+
 // QueueCommit ends the current fence with an asynchronous commit, which fails if the
 // watchdog has interrupted the work.
 func (g *Guard) QueueCommit(batch *pgx.Batch) {

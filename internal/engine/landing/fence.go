@@ -149,6 +149,9 @@ func (a *attempt) commit(ctx context.Context) error {
 		}
 	}
 	batch := &pgx.Batch{}
+	if a.request.Staged != nil {
+		a.guard.QueueCommitStart(batch)
+	}
 	// A cursor WITH HOLD would run the proposal's code during COMMIT.
 	batch.Queue(`CLOSE ALL`)
 	a.queueFileLockUpgrades(batch)

@@ -98,6 +98,9 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWor
 			statements = append(statements, s.listOtherStatements()...)
 		}
 	}
+	if isWorker {
+		statements = append(statements, j.keptWorkspaces.deleteSQL)
+	}
 	for index := 0; !isWorker && index < len(j.inPlaceScripts); index++ {
 		statements = append(statements, j.inPlaceScripts[index].loadChanges, j.inPlaceScripts[index].write)
 	}

@@ -52,6 +52,8 @@ type job struct {
 	// control is a service session, and workers are runner sessions with workspaces.
 	control *pgx.Conn
 	workers []*execution.Session
+	// connectWorker returns a further session, which can be non-nil beside an error.
+	connectWorker func(context.Context) (*execution.Session, error)
 	scripts []*script
 	// inPlaceScripts run in the landing's session. Its early inserts have read in insertedSnapshot.
 	inPlaceScripts   []inPlaceScript
@@ -239,6 +241,7 @@ func (j *job) connect(ctx context.Context) (err error) {
 		}
 		return worker, err // The caller stores worker, which close then ends.
 	}
+	j.connectWorker = connect
 	j.workers = make([]*execution.Session, j.stager.Config.WorkerCount)
 	if j.workers[0], err = connect(ctx); err != nil {
 		return err
@@ -273,15 +276,19 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 					return err
 				}
 			}
-			connection := j.workers[index].GetConnection()
-			if _, err := connection.Exec(ctx, setBuffersSQL+`; SET lock_timeout = '500ms'; SET transaction_timeout = '30s';
-				SELECT pgland_shadow.compress_wal('lz4')`); err != nil {
-				return err
-			}
-			return j.createWorkspace(ctx, connection, "DELETE ROWS")
+			return j.setUpWorker(ctx, j.workers[index].GetConnection(), "DELETE ROWS")
 		})
 	}
 	return group.Wait()
+}
+
+// setUpWorker gives a new session its settings and a workspace, whose ON COMMIT action is onCommit.
+func (j *job) setUpWorker(ctx context.Context, connection *pgx.Conn, onCommit string) error {
+	_, err := connection.Exec(ctx, setBuffersSQL+`; SET lock_timeout = '500ms'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`)
+	if err != nil {
+		return err
+	}
+	return j.createWorkspace(ctx, connection, onCommit)
 }
 
 // waitForBlockers calls try until it names no blocker, or refuses the proposal. It waits

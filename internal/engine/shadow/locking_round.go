@@ -38,8 +38,10 @@ const (
 type roundTimes struct {
 	// parts has the duration of each part of the last round. It is empty unless that was a divided one.
 	parts []time.Duration
-	// isTooSlowUndivided is the result of prepareDividedRounds.
+	// isTooSlowUndivided is the result of timeUndividedRound.
 	isTooSlowUndivided bool
+	// isTuned is true once tunePartSize has run.
+	isTuned bool
 }
 
 // needsLockingRound follows catchUp. Under a mirror, customers' transactions lock the copies.
@@ -50,7 +52,7 @@ func (j *job) needsLockingRound() bool {
 }
 
 // prepareDividedRounds precedes a fence's transaction. If the last round was divided, it resets
-// the workspaces, and times one session's repair of as many keys as the fence would get.
+// the workspaces, and prepares a locking round if one session is too slow.
 func (j *job) prepareDividedRounds(ctx context.Context) error {
 	if len(j.roundTimes.parts) == 0 || j.mirror.isNeeded {
 		return nil
@@ -59,9 +61,17 @@ func (j *job) prepareDividedRounds(ctx context.Context) error {
 	if err == nil {
 		err = j.catchUp(ctx)
 	}
-	if err != nil {
+	if err == nil {
+		err = j.timeUndividedRound(ctx)
+	}
+	if err != nil || !j.roundTimes.isTooSlowUndivided {
 		return err
 	}
+	return j.tunePartSize(ctx)
+}
+
+// timeUndividedRound follows catchUp. It times one session's repair of as many keys as the fence would get.
+func (j *job) timeUndividedRound(ctx context.Context) error {
 	current, err := j.beginRound(ctx, unlimitedEndID)
 	if err != nil {
 		return err

@@ -28,8 +28,12 @@ import (
 var errPartFailed = errors.New("a part of a divided round was rolled back")
 
 // countParts returns the number of workers for keyCount keys. Each part has a fixed cost, so their size grows with their number.
+func (l sizeLimits) countParts(keyCount int64) int {
+	return max(int(math.Sqrt(float64(keyCount)/l.partGrowthKeys)), 1)
+}
+
 func (j *job) countParts(keyCount int64) int {
-	return min(max(int(math.Sqrt(float64(keyCount)/j.limits.partGrowthKeys)), 1), len(j.workers))
+	return min(j.limits.countParts(keyCount), len(j.workers))
 }
 
 func (j *job) canDivideRound(keyCount int64) bool {

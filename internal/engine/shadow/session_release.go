@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/engine/execution"
 )
 
 // After a swap, customers' sessions plan their statements again while their queue drains. A worker's session drops its
@@ -28,12 +29,16 @@ func (s *Stager) waitForCustomers(ctx context.Context) {
 
 // releaseWorkers follows the swap. It takes the workers from j, and closes them in the background.
 func (j *job) releaseWorkers() {
-	workers := j.workers
+	j.stager.closeGradually(j.workers)
 	j.workers = nil
-	j.stager.tasks.Go(func() {
-		j.stager.waitForCustomers(j.stager.lifetime)
+}
+
+// closeGradually closes workers in the background.
+func (s *Stager) closeGradually(workers []*execution.Session) {
+	s.tasks.Go(func() {
+		s.waitForCustomers(s.lifetime)
 		for _, worker := range workers {
-			_ = clock.Sleep(j.stager.lifetime, workerCloseInterval) // The session is closed in either case.
+			_ = clock.Sleep(s.lifetime, workerCloseInterval) // The session is closed in either case.
 			worker.Close()
 		}
 	})

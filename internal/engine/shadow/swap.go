@@ -120,6 +120,9 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
 	batch.Queue(swapSQL, s.id, s.secret, nil, true)
 	batch.Queue(finishSwapSQL, nil)
+	if len(s.rangedSequenceOIDs) > 0 {
+		batch.Queue(verifyRangesSQL, s.id, s.secret, s.rangedSequenceOIDs, false)
+	}
 	return session.GetConnection().SendBatch(ctx, batch.Batch).Close()
 }
 
@@ -222,6 +225,9 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
 	s.extendClock(ctx, batch)
 	err = s.writeEarly(ctx, batch, transaction)
+	if err == nil && s.roundTimes.isTooSlowUndivided && !s.mirror.isNeeded {
+		err = s.repairUntilShortRound(ctx, transaction)
+	}
 	if err != nil {
 		return err
 	}

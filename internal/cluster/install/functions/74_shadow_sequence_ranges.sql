@@ -20,7 +20,7 @@ END $$;
 
 -- Fails if one of targets has reached its range. In the transaction that has swapped the job, it also claims the ranges.
 CREATE OR REPLACE FUNCTION pgland_shadow.verify_sequence_ranges(job bigint, secret text, targets oid[], is_claim boolean) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   target oid;
   range_oid regclass;
@@ -40,4 +40,10 @@ BEGIN
       PERFORM pgland.raise_range_conflict(target);
     END IF;
   END LOOP;
+  -- A claim of no sequence always fails, and makes the plans for the fence.
+  BEGIN
+    PERFORM pgland.claim_sequence_range(NULL, NULL, NULL) WHERE NOT is_claim;
+  EXCEPTION WHEN SQLSTATE 'PL021' THEN
+    NULL;
+  END;
 END $$;
