@@ -115,6 +115,9 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err := encryptStoredValues(ctx, connection); err != nil {
 		return summary, err
 	}
+	if err := createTemporarySchemas(ctx, connection); err != nil {
+		return summary, err
+	}
 	return summary, saveFunctionChecksum(ctx, connection)
 }
 

@@ -1,0 +1,47 @@
+package install
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
+)
+
+// The first temporary table in a connection slot creates the slot's two schemas, and a new schema makes every
+// session plan all its statements again. A landing opens up to 17 sessions with temporary tables beside customers,
+// so an installation creates those schemas in advance. journal/temporary-schemas.md has the measurements.
+
+// createTemporarySchemasSQL omits the slots of other sessions, which could create their schemas at the same time. It
+// does nothing if CREATE SCHEMA would apply default privileges. The role with the OID 10 owns every temporary schema.
+const createTemporarySchemasSQL = `DO $$
+DECLARE
+  max_slot_count constant integer := 1000;
+  schema_name text;
+BEGIN
+  PERFORM set_config('allow_system_table_mods', 'on', true), set_config('event_triggers', 'off', true), set_config('lock_timeout', '10ms', true);
+  FOR schema_name IN
+    SELECT prefix || slot FROM generate_series(0, least(current_setting('max_connections')::integer, max_slot_count) - 1) slot,
+      unnest('{pg_temp_, pg_toast_temp_}'::text[]) prefix
+    WHERE to_regnamespace(prefix || slot) IS NULL
+      AND slot NOT IN (SELECT id FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) <> pg_backend_pid())
+      AND NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclrole = 10 AND defaclobjtype = 'n')
+  LOOP
+    EXECUTE format('CREATE SCHEMA %I AUTHORIZATION %s', schema_name, 10::regrole);
+  END LOOP;
+END $$`
+
+// createTemporarySchemas gives up if a new session creates one of them meanwhile. Landings work without them.
+func createTemporarySchemas(ctx context.Context, connection *pgx.Conn) error {
+	_, err := connection.Exec(ctx, createTemporarySchemasSQL)
+	switch sqlstate.GetCode(err) {
+	case pgerrcode.UniqueViolation, pgerrcode.DuplicateSchema, pgerrcode.LockNotAvailable:
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("create the temporary schemas: %w", err)
+	}
+	return nil
+}
