@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,6 +36,29 @@ func TestFenceRepairsOnlyTheHotRowsThatChangedAfterTheLockingRound(t *testing.T)
 	committing.Wait()
 
 	assert.Equal(t, "7 1", f.queryText(`SELECT balance || ' ' || points FROM accounts WHERE id = 1`))
+}
+
+func TestSumsFollowKeysWithSeveralAddends(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE holds (id int PRIMARY KEY, account_id int, amount numeric); CREATE INDEX ON holds (account_id)`)
+	f.stager.DivideRounds()
+	f.write(`INSERT INTO holds SELECT id, 1 + id % 12, id FROM generate_series(1, 30) id`)
+	const totalsSQL = `SELECT h.id % 3 AS class, count(h.amount) AS hold_count, sum(h.amount + a.points) AS total FROM %s a JOIN holds h ON h.account_id = a.id GROUP BY 1`
+	current := f.stage(f.submit(addPoint + `-- pgland:effect webhook
+		SELECT class::text AS idempotency_key, to_jsonb(totals) AS payload FROM (` + strings.Replace(totalsSQL, "%s", "pgland_new.accounts", 1) + `) totals`))
+	for seed := range 6 {
+		// The addends of a key stay the same, change, become NULL, or move to another key.
+		f.write(fmt.Sprintf(`UPDATE accounts SET balance = %d WHERE id <= 12;
+			UPDATE holds SET account_id = 1 + abs(hashint4(id * 7 + %[1]d)) %% 20, amount = nullif(hashint4(id + %[1]d) %% 3, 0) * 1.5 WHERE (id + %[1]d) %% 4 = 0`, seed))
+		_, err := current.Prepare(t.Context())
+		require.NoError(t, err)
+	}
+	result := f.requireLanded(current)
+
+	require.Len(t, result.Effects[0].Samples, 3)
+	for _, effect := range result.Effects[0].Samples {
+		expected := f.queryText(`SELECT to_jsonb(totals) FROM (` + strings.Replace(totalsSQL, "%s", "accounts", 1) + `) totals WHERE class = ` + effect.IdempotencyKey)
+		assert.JSONEq(t, expected, string(effect.Payload))
+	}
 }
 
 func TestNoFenceStartsBesideATransactionThatBeganDuringTheEarlyInserts(t *testing.T) {

@@ -38,6 +38,8 @@ const (
 type roundTimes struct {
 	// parts has the duration of each part of the last round. It is empty unless that was a divided one.
 	parts []time.Duration
+	// warmWorkerCount is the greatest number of parts since the workspaces were reset, which discards the workers' plans.
+	warmWorkerCount int
 	// isTooSlowUndivided is the result of timeUndividedRound.
 	isTooSlowUndivided bool
 	// isTuned is true once tunePartSize has run.
@@ -54,9 +56,10 @@ func (j *job) needsLockingRound() bool {
 // prepareDividedRounds precedes a fence's transaction. If the last round was divided, it resets
 // the workspaces, and prepares a locking round if one session is too slow.
 func (j *job) prepareDividedRounds(ctx context.Context) error {
-	if len(j.roundTimes.parts) == 0 || j.mirror.isNeeded {
+	if (len(j.roundTimes.parts) == 0 && !j.limits.forcesLockingRound) || j.mirror.isNeeded {
 		return nil
 	}
+	j.roundTimes.warmWorkerCount = 0
 	err := j.resetWorkspaces(ctx)
 	if err == nil {
 		err = j.catchUp(ctx)
@@ -83,7 +86,7 @@ func (j *job) timeUndividedRound(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	err = j.repairUndivided(ctx, current)
-	j.roundTimes.isTooSlowUndivided = time.Since(startedAt) > maxFencedRepair
+	j.roundTimes.isTooSlowUndivided = time.Since(startedAt) > maxFencedRepair || j.limits.forcesLockingRound
 	if isConflict(err) {
 		return nil
 	}
@@ -108,7 +111,10 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 		names = append(names, "ONLY "+t.QualifiedName)
 	}
 	lockSQL := `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
-	workers := j.workers[:max(len(j.roundTimes.parts), min(len(j.workers), 2))]
+	workers := j.workers
+	if !j.limits.forcesLockingRound {
+		workers = workers[:min(j.roundTimes.warmWorkerCount, len(workers))]
+	}
 	var group panics.Group
 	for _, worker := range workers {
 		group.Go(func() error {

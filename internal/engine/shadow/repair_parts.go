@@ -47,6 +47,7 @@ func (j *job) repairInParts(ctx context.Context, current *round, workers []*exec
 	}
 	failures := make([]error, len(workers))
 	j.roundTimes.parts = make([]time.Duration, len(workers))
+	j.roundTimes.warmWorkerCount = max(j.roundTimes.warmWorkerCount, len(workers))
 	var group panics.WaitGroup
 	for index, worker := range workers {
 		group.Go(func() {

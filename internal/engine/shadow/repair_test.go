@@ -37,8 +37,8 @@ func TestWorkersRepairWhileTheFenceWaitsForItsLocks(t *testing.T) {
 	f.requireLanded(current)
 
 	assert.Equal(t, "10", f.queryText(`SELECT count(*) FROM accounts WHERE balance = 7 AND points = 1`))
-	assert.Equal(t, "true", f.queryText(`SELECT count(DISTINCT a.xmin::text) > 1 AND bool_and(a.xmin <> c.xmin)
-		FROM accounts a, pg_class c WHERE balance = 7 AND c.oid = a.tableoid`), "several workers, and not the swap, wrote the rows")
+	assert.Equal(t, "true", f.queryText(`SELECT count(DISTINCT a.xmin::text) = 4 AND bool_and(a.xmin <> c.xmin)
+		FROM accounts a, pg_class c WHERE balance = 7 AND c.oid = a.tableoid`), "the three workers and an added one, and not the swap, wrote the rows")
 }
 
 func TestCheckThatFailsInOnePartRefusesTheProposal(t *testing.T) {

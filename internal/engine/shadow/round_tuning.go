@@ -63,8 +63,15 @@ func (j *job) tunePartSize(ctx context.Context) error {
 	}
 	j.roundTimes.isTuned = true
 	initialDuration, keyCount, err := j.measureRounds(ctx)
-	if err != nil || initialDuration <= shortRoundDuration {
+	if err != nil {
 		return err
+	}
+	if j.limits.forcesLockingRound {
+		j.addWorkers(ctx, min(lastRoundWorkerFactor*len(j.workers), j.stager.Config.WorkerCount+1))
+		return nil
+	}
+	if initialDuration <= shortRoundDuration {
+		return nil
 	}
 	initialGrowthKeys := j.limits.partGrowthKeys
 	initialWorkerCount := len(j.workers)
