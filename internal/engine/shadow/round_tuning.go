@@ -67,7 +67,7 @@ func (j *job) tunePartSize(ctx context.Context) error {
 		return err
 	}
 	if j.limits.forcesLockingRound {
-		j.addWorkers(ctx, min(lastRoundWorkerFactor*len(j.workers), j.stager.Config.WorkerCount+1))
+		j.addWorkers(ctx, len(j.workers)+1)
 		return nil
 	}
 	if initialDuration <= shortRoundDuration {

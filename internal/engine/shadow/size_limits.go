@@ -27,7 +27,7 @@ type sizeLimits struct {
 	maxFencedInserts int64
 	// minStoredConstantRows is the size from which a constant query is stored.
 	minStoredConstantRows int64
-	// forcesLockingRound gives every swap without a mirror such a round, with the most workers.
+	// forcesLockingRound gives every swap without a mirror such a round, with an added worker.
 	forcesLockingRound bool
 }
 
