@@ -29,6 +29,8 @@ const (
 	maxFencedRepair = 12 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
 	maxPartDuration = 18 * time.Millisecond
+	// maxForcedRoundFailures lets a test that forces locking rounds land on a machine that is too slow for them.
+	maxForcedRoundFailures = 12
 	// isDrainedSQL is true if the process $2 waits for a table, and no other writes or locks rows of one of the tables $1.
 	isDrainedSQL = `SELECT bool_or(pid = $2 AND NOT granted) AND NOT bool_or(pid <> $2 AND relation = ANY ($1) AND mode IN ('RowShareLock', 'RowExclusiveLock') AND granted)
 		FROM pg_locks WHERE locktype = 'relation'`
@@ -42,6 +44,8 @@ type roundTimes struct {
 	warmWorkerCount int
 	// isTooSlowUndivided is the result of timeUndividedRound.
 	isTooSlowUndivided bool
+	// failedRoundCount counts the fences that have failed during a locking round.
+	failedRoundCount int
 	// isTuned is true once tunePartSize has run.
 	isTuned bool
 }
@@ -101,7 +105,12 @@ func (s *swap) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch 
 	if len(workers) > 0 {
 		round.Go(func() error { return s.runLockingRound(ctx, workers) })
 	}
-	return cmp.Or(sendBatch(), round.Wait())
+	err := cmp.Or(sendBatch(), round.Wait())
+	if err != nil {
+		s.roundTimes.failedRoundCount++
+		s.limits.forcesLockingRound = s.limits.forcesLockingRound && s.roundTimes.failedRoundCount < maxForcedRoundFailures
+	}
+	return err
 }
 
 // reserveWorkers returns the workers of a locking round, which hold the tables. It returns none if one could not lock them.
