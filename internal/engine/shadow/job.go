@@ -54,7 +54,7 @@ type job struct {
 	workers []*execution.Session
 	// connectWorker returns a further session, which can be non-nil beside an error.
 	connectWorker func(context.Context) (*execution.Session, error)
-	scripts []*script
+	scripts       []*script
 	// inPlaceScripts run in the landing's session. Its early inserts have read in insertedSnapshot.
 	inPlaceScripts   []inPlaceScript
 	insertedSnapshot string
