@@ -183,7 +183,7 @@ func TestUninstallRemovesEveryObject(t *testing.T) {
 	node := pgtest.NewCluster(t, 0).Primary
 	admin := node.Connect(t)
 	const countObjects = `SELECT (SELECT count(*) FROM pg_class) + (SELECT count(*) FROM pg_proc) + (SELECT count(*) FROM pg_trigger)
-		+ (SELECT count(*) FROM pg_namespace) + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_publication)
+		+ (SELECT count(*) FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_') + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_publication)
 		+ (SELECT count(*) FROM pg_roles) + (SELECT count(*) FROM pg_db_role_setting)`
 	pgtest.Execute(t, admin, `CREATE ROLE app; `+schemaSQL)
 	expected := pgtest.QueryValue[int](t, admin, countObjects)
