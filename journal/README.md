@@ -86,6 +86,7 @@ Each file records one design decision: the problem, every option with its measur
 - [swap-beside-publications](swap-beside-publications.md): Conveying a swap to logical replication
 - [swap-markers](swap-markers.md): Failing old snapshots exactly
 - [swap-observers](swap-observers.md): What consumers and the planner observe of a swap
+- [temporary-schemas](temporary-schemas.md): Why new staging sessions discarded customers' plans
 - [test-reliability](test-reliability.md): Tests that failed at random
 - [undo-by-inverse](undo-by-inverse.md): Undo as the inverse of the proposal's own writes
 - [update-queue](update-queue.md): Queuing the updates of procedural code
