@@ -32,6 +32,7 @@ func (s *stream) monitorSlot(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-ticker.C:
 		}
+		s.buffer.growIfUnread()
 		// If the queries keep failing, no status is sent, so the server drops
 		// the slot that nobody is checking.
 		status, err := s.computeStatus(ctx, timeout/2)

@@ -68,21 +68,26 @@ func (c Config) limitBuffer(dial pgconn.DialFunc) pgconn.DialFunc {
 // pacedReader pauses whenever it has drained the sender's buffer.
 type pacedReader struct {
 	io.Reader
+	buffer    *receiveBuffer
 	markers   *markerQueue
 	decoder   *decoder
 	isDrained bool
 }
 
 func newPacedReader(source *stream, decoder *decoder) io.Reader {
-	if source.feed.config.chooseBufferBytes(source.socket.RemoteAddr().String()) == 0 {
+	bufferBytes := source.feed.config.chooseBufferBytes(source.socket.RemoteAddr().String())
+	if bufferBytes == 0 {
 		return source.socket
 	}
-	return &pacedReader{Reader: source.socket, markers: &source.markers, decoder: decoder}
+	source.buffer = newReceiveBuffer(source.socket, bufferBytes)
+	return &pacedReader{Reader: source.socket, buffer: source.buffer, markers: &source.markers, decoder: decoder}
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {
 	hasPaused := r.isDrained && r.pauseReading()
+	r.buffer.startRead()
 	byteCount, err := r.Reader.Read(buffer)
+	r.buffer.finishRead()
 	// The first read after a pause has only what arrived before the window closed.
 	r.isDrained = !hasPaused && byteCount < drainedBytes
 	return byteCount, err

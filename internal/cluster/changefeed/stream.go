@@ -50,6 +50,8 @@ type stream struct {
 
 	markers markerQueue
 	limits  retentionLimits
+	// buffer is nil unless the stream is paced.
+	buffer *receiveBuffer
 }
 
 // runStream runs one stream and returns the error that ended it.
