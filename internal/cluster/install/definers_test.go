@@ -40,7 +40,7 @@ var (
 
 	// guardedDefiners need a runner's session, the secret of an execution or a job, or a branch.
 	guardedDefiners = strings.Fields(`
-		pgland.advance_branch_sequence pgland.allow_object_changes pgland.begin_execution pgland.close_gate pgland.create_image_table
+		pgland.advance_branch_sequence pgland.allow_object_changes pgland.begin_execution pgland.close_armed_gate pgland.create_image_table
 		pgland.close_barrier pgland.list_prepared_writes pgland.begin_schema_session pgland.prepare_schema_build pgland.prepare_schema_verdict pgland.insert_schema_verdict
 		pgland.delete_captured_rows pgland.disable_functions pgland.end_branch_execution pgland.get_trace_counters pgland.count_captured_rows
 		pgland.insert_effects pgland.insert_landed_verdict pgland.insert_row_chunk pgland.insert_trigger_event pgland.list_captured_rows

@@ -155,7 +155,7 @@ func (t *Transaction) queueAccesses(batch *pgx.Batch, visit func(tableAccess) er
 }
 
 func (t *Transaction) recordAccess(access tableAccess) error {
-	if !access.IsLocked && access.Count == t.audit.initialAccessCounts[access.OID] {
+	if !t.audit.isNewAccess(access) {
 		return nil
 	}
 	table := t.program.Catalog.GetTable(access.OID)

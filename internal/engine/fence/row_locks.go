@@ -63,6 +63,8 @@ type Locks struct {
 	ClosesGate bool
 	// UsesBarrier makes ClosesGate close the barrier instead. The caller must then validate the commits in progress.
 	UsesBarrier bool
+	// PassesUnarmedWriters lets ClosesGate succeed while transactions are open that will not pass the gate. The caller must then exclude their tables.
+	PassesUnarmedWriters bool
 	// SkipsHolderWait omits the wait of [WaitsForHolders], which needs an armed gate.
 	SkipsHolderWait bool
 	// WorkDuration is the expected time of the work that follows the locks.
@@ -147,6 +149,9 @@ func (g *Guard) QueueLocks(batch *pgx.Batch, locks Locks) {
 		subjects = append(subjects, "the barrier")
 	} else if locks.ClosesGate {
 		closingColumn = `, pgland.close_gate($1)`
+		if locks.PassesUnarmedWriters {
+			closingColumn = `, pgland.close_armed_gate($1)`
+		}
 		subjects = append(subjects, "the gate")
 	}
 	if len(subjects) == 0 {

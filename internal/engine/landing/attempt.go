@@ -32,6 +32,10 @@ type attempt struct {
 	fileLocks []fileLock
 	// barrier is nil unless the fence closes the barrier instead of the gate.
 	barrier *barrierReads
+	// passesUnarmedWriters is true if the fence can close the gate while unarmed writers are open.
+	passesUnarmedWriters bool
+	// ungatedWrites is the last fence's result of pgland.list_prepared_writes.
+	ungatedWrites []uint32
 	tryState
 	tryCount int
 	// finishFence lets the next attempt that waits for the budget start.
@@ -94,7 +98,11 @@ func (a *attempt) run(ctx context.Context) error {
 	a.session.hasRunSteps = true
 	choosesBarrier := a.choosesBarrier()
 	needsFootprint := choosesBarrier || a.executor.hasStep(isEarly)
-	return a.runGuarded(ctx, execution.Options{RecordsAccesses: needsFootprint, RecordsRows: needsFootprint}, func(ctx context.Context) error {
+	closesGate, _ := a.findGateUse()
+	a.passesUnarmedWriters = closesGate && !a.lander.arming.isReady.Load()
+	options := execution.Options{RecordsAccesses: needsFootprint || a.passesUnarmedWriters, RecordsRows: needsFootprint}
+	return a.runGuarded(ctx, options, func(ctx context.Context) error {
+		a.transaction.SetRecording(needsFootprint)
 		a.executor.transaction = a.transaction
 		defer a.updateDurations(a.transaction)
 		defer a.closeBarrierWatch()

@@ -19,8 +19,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/engine/plan"
@@ -57,13 +55,11 @@ type barrierReads struct {
 	preliminaryWatch *seal.Watch
 	// lockedKeys is the result of listViewTargets before the fence.
 	lockedKeys map[stepKey]bool
-	// preparedWrites is the result of pgland.list_prepared_writes.
-	preparedWrites []uint32
 }
 
 // choosesBarrier reports whether the attempt is to close the barrier instead of the gate.
 func (a *attempt) choosesBarrier() bool {
-	isPreferred := a.lander.gate.prefersBarrier.Load() || !a.lander.arming.isReady.Load() || a.forcedPlan != nil && a.forcedPlan.PrefersBarrier
+	isPreferred := a.lander.gate.prefersBarrier.Load() || a.forcedPlan != nil && a.forcedPlan.PrefersBarrier
 	return isPreferred && a.barrierPolicy.remainingGateAttempts == 0 && a.fitsBarrier()
 }
 
@@ -110,14 +106,13 @@ func (a *attempt) closeBarrierWatch() {
 	}
 }
 
-// queueBarrierInputs follows the closing of the barrier, and precedes the feed's marker.
-func (a *attempt) queueBarrierInputs(batch *pgx.Batch) {
+// recordBarrierInputs precedes the fenced steps.
+func (a *attempt) recordBarrierInputs() {
 	if a.barrier == nil {
 		return
 	}
 	a.transaction.SetRecording(true)
 	a.barrier.lockedKeys = a.executor.listViewTargets()
-	batch.Queue(`SELECT pgland.list_prepared_writes($1)`, a.transaction.Secret).QueryRow(func(row pgx.Row) error { return row.Scan(&a.barrier.preparedWrites) })
 }
 
 // listViewTargets returns the current keys of each statement that updates or deletes through a view.
@@ -148,7 +143,7 @@ func (a *attempt) sealBarrierReads(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(a.barrier.preparedWrites, reads.DependsOnObject) {
+	if slices.ContainsFunc(a.ungatedWrites, reads.DependsOnObject) {
 		return &ContentionError{Kind: ContentionConflict, Detail: "a prepared transaction, or one from before the gate was armed, has written a table that the proposal uses"}
 	}
 	watch := a.lander.Index.ContinueWatch(a.barrier.preliminaryWatch, reads.WithoutLockedReads(), a.barrier.since)

@@ -156,7 +156,7 @@ func (l *Landing) updateDurations(transaction *execution.Transaction) {
 
 // reviewError keeps err from refusing the proposal while its cause may be rewritten SQL,
 // or a commit during the early steps or behind the barrier.
-func (l *Landing) reviewError(err error, usedBarrier bool) error {
+func (l *Landing) reviewError(err error, hasUnvalidatedReads bool) error {
 	if l.evidence.Queue != nil {
 		err = l.reviewQueueError(err)
 	}
@@ -169,7 +169,7 @@ func (l *Landing) reviewError(err error, usedBarrier bool) error {
 	}
 	refusal, _ := errors.AsType[*model.Refusal](err)
 	hasEarlyStep := slices.ContainsFunc(l.plan.Steps, plan.Placement.IsEarly)
-	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep && !usedBarrier {
+	if refusal == nil || refusal.Reason != model.ReasonSQLError || !hasEarlyStep && !hasUnvalidatedReads {
 		return err
 	}
 	if l.unfencedErrorCount >= maxUnfencedErrors && !l.disableDivisions() {

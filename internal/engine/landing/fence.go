@@ -45,7 +45,8 @@ func (a *attempt) executeFence(ctx context.Context) error {
 		}
 		a.queueLocks(batch, locks, closesGate)
 	}
-	a.queueBarrierInputs(batch)
+	a.recordBarrierInputs()
+	a.queueUnarmedWrites(batch)
 	if a.getStrategy() == model.StrategyOptimistic {
 		a.transaction.QueueFenceCheck(batch)
 	}
@@ -128,6 +129,9 @@ func (a *attempt) validateReads(ctx context.Context) error {
 	}
 	if err == nil {
 		err = a.sealBarrierReads(ctx)
+	}
+	if err == nil {
+		err = a.verifyUnarmedWrites(ctx)
 	}
 	if err == nil && a.request.VerifyInFence != nil {
 		err = a.request.VerifyInFence(ctx)

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,15 +18,13 @@ import (
 )
 
 const (
-	// armingTimeout is how long an attempt waits for unarmed writers. Most end within a few milliseconds.
+	// An attempt waits for all unarmed writers for shortWriterTimeout, in which most end, and for those of its tables for armingTimeout.
+	shortWriterTimeout    = 5 * time.Millisecond
 	armingTimeout         = 50 * time.Millisecond
 	minArmingPollInterval = time.Millisecond
 	// ratePeriod is the time over which the rate of transactions is measured.
 	ratePeriod = time.Second
 )
-
-// ErrUnarmedWriter means that an attempt did not start, because a transaction can commit without passing the gate.
-var ErrUnarmedWriter = errors.New("a write transaction that began before the gate was armed is still open")
 
 // ArmingPolicy tells when the gate is disarmed. The zero value keeps it armed.
 type ArmingPolicy struct {
@@ -163,12 +160,14 @@ func (l *Landing) armGate(ctx context.Context) (release func(), err error) {
 	if !closesGate {
 		return release, l.lander.WaitForArmedGate(ctx, 0)
 	}
-	err = l.lander.WaitForArmedGate(ctx, armingTimeout)
-	if err == nil && !l.lander.arming.isReady.Load() {
-		err = l.findUnarmedWriter(ctx)
-	}
-	if errors.Is(err, ErrUnarmedWriter) {
-		l.barrierPolicy.recordFailure(false)
+	for _, timeout := range []time.Duration{shortWriterTimeout, armingTimeout} {
+		err = l.lander.WaitForArmedGate(ctx, timeout)
+		if err == nil && !l.lander.arming.isReady.Load() {
+			err = l.findUnarmedWriter(ctx)
+		}
+		if !errors.Is(err, ErrUnarmedWriter) {
+			break
+		}
 	}
 	return release, err
 }
@@ -181,26 +180,4 @@ func (l *Landing) findGateUse() (closesGate, waitsForHolders bool) {
 	}
 	locks, closesGate := l.planLocks(l.rowLocks, l.getStrategy() != model.StrategyDirect)
 	return closesGate, l.hasContention && fence.WaitsForHolders(locks)
-}
-
-// findUnarmedWriter returns [ErrUnarmedWriter] unless the barrier can be expected to pass all open unarmed writers.
-func (l *Landing) findUnarmedWriter(ctx context.Context) error {
-	var objectOIDs []uint32
-	if l.request.Staged == nil && l.fitsBarrier() && l.barrierPolicy.remainingGateAttempts == 0 {
-		objectOIDs = slices.Clone(l.request.Evidence.Footprint.SchemaObjects)
-	}
-	var description *string
-	err := l.lander.Pool.QueryRow(ctx, `
-		SELECT min(CASE WHEN writer_pid IS NULL THEN 'it is a prepared transaction'
-		                ELSE format('it runs in process %s (user "%s", application "%s")', writer_pid, usename, application_name) END)
-		FROM pgland.list_write_locks(pgland.get_unarmed_writer_ids()) LEFT JOIN pg_stat_activity ON pid = writer_pid
-		WHERE $1::oid[] IS NULL OR table_oid = ANY ($1 || 0::oid)`, objectOIDs).Scan(&description)
-	switch {
-	case err != nil:
-		return err
-	case description != nil:
-		return fmt.Errorf("%w: %s", ErrUnarmedWriter, *description)
-	}
-	// The last of them can just have ended, and only this call records that.
-	return l.lander.WaitForArmedGate(ctx, 0)
 }

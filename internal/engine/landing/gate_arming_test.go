@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -89,17 +90,63 @@ func TestLandingWaitsForARelatedUnarmedWriter(t *testing.T) {
 	}
 }
 
-func TestOnlyTheBarrierPassesAnUnrelatedUnarmedWriter(t *testing.T) {
+func TestLandingsPassAnUnrelatedUnarmedWriter(t *testing.T) {
 	f := newDisarmedFixture(t)
-	analyzable := f.prepare(ledgerTotalSource)
+	analyzable := f.lander.NewLanding(f.prepare(ledgerTotalSource))
 	opaque := f.lander.NewLanding(f.prepare(opaqueSource))
+	withView := f.lander.NewLanding(f.prepareSlowSearch(`UPDATE accounts SET balance = balance + 1 WHERE md5(id::text) = md5('50')`))
+	withBarrier := f.prepare(`UPDATE accounts SET balance = (SELECT sum(amount) FROM ledger WHERE account_id = 1) WHERE id = 51`)
 	f.write(`BEGIN;` + insertNoteSQL)
-	outcome, err := f.land(analyzable)
+	f.requireLandedBalance(analyzable, "30")
+	f.requireLandedBalance(opaque, "31")
+	f.requireLandedBalance(withView, "32")
+	f.lander.SetPrefersBarrier(true)
+	outcome, err := f.land(withBarrier)
 	require.NoError(t, err)
 	assert.Contains(t, outcome.Attempt.Detail, "with the barrier")
-	f.requireUnarmedWriter(opaque, "it runs in process")
+}
+
+// The rehearsal does not read the table notes, so only the fence can find the writer.
+func TestFenceFindsAnUnexpectedReadOfAnUnarmedWritersTable(t *testing.T) {
+	const sourceFormat = `DO $$ DECLARE note_count int := 0; BEGIN
+		BEGIN
+		  IF (SELECT balance FROM accounts WHERE id = 1) = 0 THEN
+		    EXECUTE (SELECT 'SELECT count(*) FROM no' || min('tes') FROM accounts) INTO note_count;
+		  END IF;
+		  %s;
+		EXCEPTION WHEN division_by_zero THEN END;
+		UPDATE accounts SET balance = balance + note_count WHERE id = 50;
+	END $$`
+	for name, lastStatement := range map[string]string{"with its lock": "NULL", "without its lock": "RAISE division_by_zero"} {
+		t.Run(name, func(t *testing.T) {
+			f := newDisarmedFixture(t)
+			current := f.lander.NewLanding(f.prepare(fmt.Sprintf(sourceFormat, lastStatement)))
+			f.write(`UPDATE accounts SET balance = 0 WHERE id = 1`)
+			f.write(`BEGIN;` + insertNoteSQL)
+			f.requireContention(current, "from before the gate was armed")
+			f.requireUnarmedWriter(current, "it runs in process")
+			f.write(`COMMIT`)
+			f.requireLandedBalance(current, "103")
+		})
+	}
+}
+
+// The landing's own session never reads the table of a view's subquery.
+func TestFenceFindsAnUnarmedWriterOfAViewsTable(t *testing.T) {
+	f := newDisarmedFixture(t)
+	current := f.lander.NewLanding(f.prepareSlowSearch(`UPDATE accounts a SET balance = total
+		FROM (SELECT account_id + 49 AS id, sum(amount) AS total FROM ledger WHERE account_id = 1 GROUP BY account_id) s WHERE s.id = a.id`))
+	pgtest.Execute(t, pgtest.Connect(t, f.AppURL), `BEGIN;`+insertNoteSQL)
+	f.beforeFence = func() {
+		f.disarmGate()
+		f.write(`BEGIN;` + insertLedgerEntrySQL)
+		f.Exec(t, `SELECT pgland.arm_gate()`)
+		f.Exec(t, `SELECT pgland.arm_gate()`)
+	}
+	f.requireContention(current, "from before the gate was armed")
+	f.beforeFence = func() {}
 	f.write(`COMMIT`)
-	f.requireLandedBalance(opaque, "31")
+	f.requireLandedBalance(current, "35")
 }
 
 func TestUnarmedWriterTakesATicketForAFurtherTable(t *testing.T) {

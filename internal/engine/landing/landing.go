@@ -96,6 +96,8 @@ type Landing struct {
 	wasTimed        bool
 	needsTrace      bool
 	needsDryRun     bool
+	// unexpectedTables has the tables of unarmed writers that an attempt has accessed.
+	unexpectedTables []uint32
 	// hasContention is true once other sessions have ended an attempt.
 	hasContention bool
 	// hasLoginWrite is true after errLoginWrite. All scans then run on the primary.
@@ -313,7 +315,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	if err == nil {
 		err = l.runWithSpaceLimit(ctx, current.run)
 	}
-	err = l.reviewError(current.reviewOverwrite(err), current.barrier != nil)
+	err = l.reviewError(current.reviewOverwrite(err), current.barrier != nil || len(current.ungatedWrites) > 0)
 	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}
 	contention, isContention := errors.AsType[*ContentionError](err)
 	if isContention {

@@ -86,6 +86,7 @@ func (a *attempt) queueLocks(batch *pgx.Batch, locks []fence.RowLock, closesGate
 	a.guard.QueueLocks(batch, fence.Locks{
 		Secret: a.transaction.Secret, Rows: locks, ClosesGate: closesGate, UsesBarrier: a.barrier != nil,
 		WorkDuration: execution.SumDurations(a.request.Evidence.Durations), IsRelaxed: a.hasRelaxedLocks(),
-		SkipsHolderWait: !closesGate && !a.hasContention && !a.lander.arming.isReady.Load(),
+		PassesUnarmedWriters: a.passesUnarmedWriters,
+		SkipsHolderWait:      !closesGate && !a.hasContention && !a.lander.arming.isReady.Load(),
 	})
 }

@@ -7,7 +7,7 @@
 --
 --   1. gate_state.unarmed_writer_ids is NULL unless the gate is armed, and the array has every open unarmed writer.
 --   2. The gate is not disarmed while it or the barrier is closed.
---   3. close_gate fails unless there is no unarmed writer. close_barrier fails unless they are known.
+--   3. close_gate fails unless there is no unarmed writer. close_armed_gate and close_barrier fail unless they are known.
 
 CREATE OR REPLACE FUNCTION pgland.get_unarmed_writer_ids() RETURNS text[] LANGUAGE sql STABLE
 RETURN (SELECT unarmed_writer_ids FROM pgland.gate_state WHERE pgland.is_gate_armed());

@@ -68,12 +68,20 @@ END $$;
 -- The two locking functions give up early, and detect a deadlock before a
 -- customer does. The proposal's own code runs with neither timer, because it
 -- could catch their errors and commit a result that depends on timing.
-CREATE OR REPLACE FUNCTION pgland.close_gate(secret text) RETURNS void
+CREATE OR REPLACE FUNCTION pgland.close_armed_gate(secret text, OUT unarmed_writer_ids text[])
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '25ms' SET deadlock_timeout = '2ms' AS $$
 BEGIN
   PERFORM pgland.require_secret(secret);
   LOCK TABLE pgland.gate IN EXCLUSIVE MODE;
-  IF NOT pgland.is_gate_ready() THEN
+  unarmed_writer_ids := pgland.get_unarmed_writer_ids();
+  IF unarmed_writer_ids IS NULL THEN
+    RAISE 'the gate was not armed' USING ERRCODE = 'lock_not_available';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.close_gate(secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pgland.close_armed_gate(secret) <> '{}' THEN
     RAISE 'the gate was not armed for every open transaction' USING ERRCODE = 'lock_not_available';
   END IF;
 END $$;
