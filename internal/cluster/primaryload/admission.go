@@ -69,7 +69,7 @@ func (h *History) FindWaitReason(work Work, limits Limits) string {
 			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
 	case h.hasStalledCommits(limits):
 		return commitStallReason
-	case work.BlocksCustomers && h.hasBacklog():
+	case h.hasBacklog():
 		return backlogReason
 	case work.Duration > maxRecoveryWork && h.recovery != nil:
 		return recoveryReason

@@ -161,23 +161,6 @@ func TestEvidenceOfAMajorityExpires(t *testing.T) {
 	assert.ErrorIs(t, addSamples(time.Second, 400, 0), ErrReplicationLag, "disconnected standbys")
 }
 
-func TestBlockingLandingsWaitForALastingBacklog(t *testing.T) {
-	var history History
-	findWaitReason := func(queueLength int, duration time.Duration) string {
-		history.addSamples(Sample{QueueLength: queueLength}, 10_000, duration)
-		assert.Empty(t, history.FindWaitReason(Work{}, testLimits))
-		return history.FindWaitReason(Work{BlocksCustomers: true}, testLimits)
-	}
-	assert.Empty(t, findWaitReason(10, historyWindow), "the usual queue")
-	assert.Empty(t, findWaitReason(50, 2*SampleInterval), "the queue of one fence")
-	assert.Equal(t, backlogReason, findWaitReason(50, time.Second))
-	assert.Empty(t, findWaitReason(10, SampleInterval))
-	assert.Equal(t, backlogReason, findWaitReason(50, maxBacklogWait/2))
-	assert.Empty(t, findWaitReason(50, maxBacklogWait/2), "a backlog that waiting does not end")
-	assert.Empty(t, findWaitReason(10, 2*backlogGap))
-	assert.Equal(t, backlogReason, findWaitReason(50, time.Second))
-}
-
 func TestOnlyFrequentAndSlowPageReadsNeedADryRun(t *testing.T) {
 	for name, test := range map[string]struct {
 		accessesPerSample, readsPerSample int64

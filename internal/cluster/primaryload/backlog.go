@@ -1,47 +1,93 @@
 package primaryload
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/pgland/pgland/internal/base/clock"
+)
 
 const (
 	// minBacklogDuration is longer than customers need to catch up after a fence.
 	minBacklogDuration = 300 * time.Millisecond
-	// maxBacklogWait keeps a lasting backlog with another cause from starving landings.
+	// backlogGap is the time without a queue that ends a backlog. The first fence would restart one that has barely drained.
+	backlogGap = 500 * time.Millisecond
+	// After maxBacklogWait, a queue at the earlier rate is taken to be higher demand. After historyWindow, any queue is the usual state.
 	maxBacklogWait = 15 * time.Second
-	// backlogGap is the time without a queue after which the next one is a new backlog.
-	backlogGap = time.Second
 
 	backlogReason = "customers are working off a backlog"
 )
 
-// backlog is a period in which customers queue for rows. Each waiter wakes up at every update of its row,
-// so a long queue lowers the throughput. Near their capacity, they catch up only without further fences.
+// backlog is a period in which customers queue for rows. Each waiter wakes up at every update of its row, so a long queue
+// lowers the throughput, and near their capacity customers catch up only if pgland adds no work. See journal/convoy.md.
 type backlog struct {
+	// before is customers' usual state at startedAt.
+	before baseline
 	// startedAt and queuedAt are the times of its first and its last sample with a queue.
 	startedAt time.Time
 	queuedAt  time.Time
 	// uninterruptedSince is the time from which every sample has had one.
 	uninterruptedSince time.Time
+	// isLasting is true once that has held for minBacklogDuration.
+	isLasting bool
+}
+
+func (b backlog) isOpen(now time.Time) bool {
+	return !b.startedAt.IsZero() && now.Sub(b.queuedAt) < backlogGap && now.Sub(b.startedAt) < historyWindow
+}
+
+func (b baseline) hasLongQueue(sample Sample) bool {
+	return sample.QueueLength > queueFactor*b.queueLength+queueMargin
 }
 
 // recordBacklog follows the addition of a sample.
 func (h *History) recordBacklog() {
 	sample := h.getLastSample()
-	if sample.QueueLength <= queueMargin || sample.QueueLength <= queueFactor*h.getBaseline().queueLength+queueMargin {
-		h.backlog.uninterruptedSince = time.Time{}
+	current := &h.backlog
+	// A server that is not the leader takes samples further apart than backlogGap.
+	isContinued := !current.uninterruptedSince.IsZero() && sample.TakenAt.Sub(current.startedAt) < historyWindow
+	if !isContinued && !current.isOpen(sample.TakenAt) {
+		*current = backlog{}
+		if sample.QueueLength <= queueMargin {
+			return
+		}
+		current.before = h.getBaseline()
+	}
+	if !current.before.hasLongQueue(sample) {
+		current.uninterruptedSince = time.Time{}
 		return
 	}
-	if sample.TakenAt.Sub(h.backlog.queuedAt) > backlogGap {
-		h.backlog.startedAt = sample.TakenAt
+	if current.startedAt.IsZero() {
+		current.startedAt = sample.TakenAt
 	}
-	if h.backlog.uninterruptedSince.IsZero() {
-		h.backlog.uninterruptedSince = sample.TakenAt
+	if current.uninterruptedSince.IsZero() {
+		current.uninterruptedSince = sample.TakenAt
 	}
-	h.backlog.queuedAt = sample.TakenAt
+	current.queuedAt = sample.TakenAt
+	current.isLasting = current.isLasting || sample.TakenAt.Sub(current.uninterruptedSince) >= minBacklogDuration
 }
 
-// hasBacklog reports whether work that blocks customers must wait for them.
+// hasBacklog reports whether all work on proposals must wait for customers.
 func (h *History) hasBacklog() bool {
 	current := h.backlog
-	return !current.uninterruptedSince.IsZero() && current.queuedAt.Sub(current.uninterruptedSince) >= minBacklogDuration &&
-		current.queuedAt.Sub(current.startedAt) < maxBacklogWait
+	now := h.getLastSample().TakenAt
+	if !current.isLasting || !current.isOpen(now) {
+		return false
+	}
+	return now.Sub(current.startedAt) < maxBacklogWait || getRate(h.listRecentSamples(rateWindow), 1) < recoveredShare*current.before.rate
+}
+
+// WaitForCustomers returns when customers have no backlog, or no current sample shows one. It first passes the cause of a wait to report.
+func (m *Monitor) WaitForCustomers(ctx context.Context, report func(string) error) (err error) {
+	hasBacklog := func() bool {
+		history := m.getHistory()
+		return history.hasBacklog() && time.Since(history.getLastSample().TakenAt) < 2*nonLeaderInterval
+	}
+	if hasBacklog() {
+		err = report("waiting: " + backlogReason)
+	}
+	for err == nil && hasBacklog() {
+		err = clock.Sleep(ctx, SampleInterval)
+	}
+	return err
 }

@@ -4,6 +4,7 @@
 // to a [History]. Every decision is a pure function of samples:
 //
 //	History.FindWaitReason   whether a landing attempt may start
+//	History.hasBacklog       whether every landing, try and new rehearsal waits for customers
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
 //	History.hasSlowPageReads whether a dry run must precede a fence

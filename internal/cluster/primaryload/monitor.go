@@ -102,8 +102,12 @@ func (m *Monitor) FindWaitReason(work Work) string {
 
 // FindDeferralReason returns why an attempt that has started must not begin to lock now, or "".
 func (m *Monitor) FindDeferralReason() string {
-	if m.getHistory().hasStalledCommits(m.limits) {
+	history := m.getHistory()
+	switch {
+	case history.hasStalledCommits(m.limits):
 		return commitStallReason
+	case history.hasBacklog():
+		return backlogReason
 	}
 	return ""
 }

@@ -40,6 +40,10 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 	if err := s.waitForFeedStart(ctx, job.Lease); err != nil {
 		return err
 	}
+	reportWait := func(progress string) error { return s.Store.Update(ctx, job.Lease, store.Update{Progress: progress}) }
+	if err := s.load.WaitForCustomers(ctx, reportWait); err != nil {
+		return err
+	}
 	for failureCount := 1; ; failureCount++ {
 		startedAt := time.Now()
 		err := s.rehearseOnEarliestBranch(ctx, job, startedAt)
