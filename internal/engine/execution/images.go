@@ -32,6 +32,9 @@ func (p *Program) UseSmallImages(readableTables []string, expected model.Result)
 // that it does write. Such a check would pass without seeing any row. If the file sets
 // its search path, it may not write both tables either.
 func (p *Program) VerifyImageNames(result model.Result) error {
+	if !p.writesHiddenTable(result) {
+		return nil // A fence calls this, and parsing the queries would take 0.3 ms.
+	}
 	for _, step := range p.ListSteps()[len(p.File.Statements):] {
 		_, err := p.GetQuery(step).Rewrite(func(reference proposal.ImageReference) (string, error) {
 			return reference.Table, p.checkImageName(reference, result)
@@ -41,6 +44,16 @@ func (p *Program) VerifyImageNames(result model.Result) error {
 		}
 	}
 	return nil
+}
+
+// writesHiddenTable reports whether result writes a table whose unqualified name does not resolve to it.
+func (p *Program) writesHiddenTable(result model.Result) bool {
+	for _, table := range p.Catalog.Tables {
+		if CountWrites(result.Tables, table.QualifiedName) > 0 && p.Catalog.FindTable("", table.Name) != table {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Program) checkImageName(reference proposal.ImageReference, result model.Result) error {
