@@ -16,28 +16,44 @@ const (
 	insertTotalSQL = `INSERT INTO totals SELECT sum(balance) FROM accounts`
 )
 
-func TestFirstProposalAfterIdleTimeoutWaitsForTheFeed(t *testing.T) {
+const isFeedIdleSQL = `SELECT is_feed_stopped AND NOT active FROM pgland.gate_state, pg_replication_slots WHERE slot_type = 'logical'`
+
+func TestFirstProposalAfterIdleTimeoutWaitsForNoOpenTransaction(t *testing.T) {
 	t.Parallel()
-	const isIdleSQL = `SELECT is_feed_stopped AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical') FROM pgland.gate_state`
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.idle_timeout = '1ms'")
-	customer := pgtest.Connect(t, h.GetAppURL())
-	h.waitForSQL(isIdleSQL)
+	h.waitForSQL(isFeedIdleSQL)
 	status, err := h.api.GetStatus(h.ctx)
 	require.NoError(t, err)
 	require.True(t, status.Idle)
 	require.NotContains(t, encodeJSON(t, status.Problems), "change feed")
+	customer := pgtest.Connect(t, h.GetAppURL())
 	pgtest.Execute(t, customer, openWriteSQL)
 
-	// It is refused unless the change feed covers its branch point.
-	submitted, err := h.api.Submit(h.ctx, client.Submission{Source: "-- pgland:drift none\n" + insertTotalSQL})
-	require.NoError(t, err)
-	h.waitForProgress(submitted.ID, "began while pgland was idle")
-	pgtest.Execute(t, customer, `COMMIT`)
-	h.waitForSQL(`SELECT state = 'rehearsed' FROM pgland.proposals`)
+	// Each is refused unless the change feed covers its branch point, and the second because the feed delivers the open transaction.
+	rehearseProposal := func() string {
+		submitted, err := h.api.Submit(h.ctx, client.Submission{Source: "-- pgland:drift none\n" + insertTotalSQL})
+		require.NoError(t, err)
+		h.waitForSQL(`SELECT EXISTS (SELECT FROM pgland.proposals WHERE state = 'rehearsed')`)
+		return submitted.ID
+	}
+	firstID := rehearseProposal()
 	require.Zero(t, h.queryInteger(`SELECT pgland.mark_feed_stopped()::integer`), "a proposal is open")
-	require.Equal(t, model.StateLanded, h.landByID(submitted.ID).State)
-	require.EqualValues(t, 1001, h.queryInteger(`SELECT amount FROM totals`))
-	h.waitForSQL(isIdleSQL)
+	require.Equal(t, model.StateLanded, h.landByID(firstID).State)
+	require.EqualValues(t, 1000, h.queryInteger(`SELECT amount FROM totals`))
+	secondID := rehearseProposal()
+	pgtest.Execute(t, customer, `COMMIT`)
+	require.Contains(t, encodeJSON(t, h.landByID(secondID).Verdict), "accounts id=1")
+	h.waitForSQL(isFeedIdleSQL)
+}
+
+func TestIdleFeedReleasesWALAndResumesBesideALongTransaction(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, "scheduler.idle_timeout = '1ms'")
+	h.waitForSQL(isFeedIdleSQL)
+	position := h.queryInteger(`SELECT (pg_logical_emit_message(true, 'test', repeat('x', 4000000)) - '0/0')::bigint`)
+	h.waitForSQL(fmt.Sprintf(`SELECT restart_lsn - '0/0' >= %d AND NOT active FROM pg_replication_slots WHERE slot_type = 'logical'`, position))
+	pgtest.Execute(t, pgtest.Connect(t, h.GetAppURL()), openWriteSQL)
+	h.waitForSQL(`SELECT NOT is_feed_stopped AND active FROM pgland.gate_state, pg_replication_slots WHERE slot_type = 'logical'`)
 }
 
 func TestLandingArmsTheGateAndWaitsForAnUnarmedWriter(t *testing.T) {

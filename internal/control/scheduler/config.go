@@ -26,6 +26,7 @@ const (
 	DefaultMaxSchedulingDelay = 20 * time.Millisecond
 	DefaultDisarmTimeout      = time.Second
 	DefaultDisarmMinRate      = 2000
+	DefaultIdleTimeout        = 10 * time.Minute
 
 	minFenceTimeout = 5 * time.Millisecond
 	// maxFenceTimeout leaves the watchdog time to act before a customer has waited 50 ms.
@@ -73,9 +74,7 @@ type Config struct {
 	DisarmTimeout duration.Duration `toml:"disarm_timeout"`
 	// DisarmMinRate is the number of write transactions per second below which the gate stays armed.
 	DisarmMinRate int `toml:"disarm_min_rate"`
-	// IdleTimeout, unless it is 0, is the time without an open proposal after which the change feed stops. That saves
-	// about an eighth of the primary's CPU time per write. It is off because the feed's next start waits for
-	// every open write transaction. Set it if proposals are rare and those transactions are short (journal/idle-cost.md).
+	// IdleTimeout, unless it is 0, is the time without an open proposal after which the change feed stops decoding.
 	IdleTimeout duration.Duration `toml:"idle_timeout"`
 	// Shadow limits the shadow strategy.
 	Shadow shadow.Config `toml:"shadow"`
@@ -97,6 +96,7 @@ func DefaultConfig() Config {
 		MaxSchedulingDelay: duration.Duration(DefaultMaxSchedulingDelay),
 		DisarmTimeout:      duration.Duration(DefaultDisarmTimeout),
 		DisarmMinRate:      DefaultDisarmMinRate,
+		IdleTimeout:        duration.Duration(DefaultIdleTimeout),
 		Shadow:             shadow.DefaultConfig(),
 	}
 }

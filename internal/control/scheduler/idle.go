@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
-	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/store"
 )
 
@@ -22,7 +21,7 @@ type idleController struct {
 	*term
 	// stopFeed is nil while the feed is not running. It returns when the feed has stopped.
 	stopFeed func()
-	// activeAt is the last time at which a proposal was open, or lastSequenceNumber changed.
+	// activeAt is the last time at which a proposal was open, lastSequenceNumber changed, or the feed was resumed.
 	activeAt           time.Time
 	lastSequenceNumber int64
 }
@@ -32,8 +31,8 @@ func (t *term) runFeed(ctx context.Context) {
 	submitted, unsubscribe := t.Store.Subscribe(store.SignalRehearsalWork)
 	defer unsubscribe()
 	controller := &idleController{term: t, activeAt: time.Now()}
+	controller.startFeed(ctx)
 	if t.Config.IdleTimeout == 0 {
-		controller.startFeed(ctx)
 		submitted = nil
 	}
 	t.repeat(ctx, "start or stop the change feed", maintenanceInterval, submitted, controller.updateState)
@@ -52,15 +51,21 @@ func (c *idleController) updateState(ctx context.Context) error {
 		c.activeAt = time.Now()
 		c.lastSequenceNumber = sequenceNumber
 	}
-	isNeeded := hasOpenProposal || c.Config.IdleTimeout == 0
+	var canStop bool
+	if !hasOpenProposal && c.Config.IdleTimeout > 0 && time.Since(c.activeAt) >= c.Config.IdleTimeout.Duration() {
+		canStop, err = c.feed.CanStop(ctx)
+	}
 	switch {
-	case !isStopped && (isNeeded || time.Since(c.activeAt) < c.Config.IdleTimeout.Duration()):
-		c.startFeed(ctx)
-		return nil
-	case isNeeded:
+	case err != nil:
+		return err
+	case canStop:
+		return c.enterIdleState(ctx, isStopped)
+	case isStopped:
+		c.activeAt = time.Now()
 		return c.leaveIdleState(ctx)
 	}
-	return c.enterIdleState(ctx, isStopped)
+	c.startFeed(ctx)
+	return nil
 }
 
 func (c *idleController) startFeed(ctx context.Context) {
@@ -80,7 +85,7 @@ func (c *idleController) startFeed(ctx context.Context) {
 	}
 }
 
-// enterIdleState drops the slot, because advancing it would read all WAL.
+// enterIdleState stops the feed if it is running, and advances its slot.
 func (c *idleController) enterIdleState(ctx context.Context, isStopped bool) error {
 	if !isStopped {
 		err := c.Pool.QueryRow(ctx, `SELECT pgland.mark_feed_stopped()`).Scan(&isStopped)
@@ -93,7 +98,7 @@ func (c *idleController) enterIdleState(ctx context.Context, isStopped bool) err
 		c.stopFeed = nil
 	}
 	c.metrics.isIdle.Set(1)
-	return install.DropFeedSlots(ctx, c.Pool, install.FeedSlotPrefix)
+	return c.feed.AdvanceSlot(ctx)
 }
 
 // leaveIdleState starts the feed before rehearsals resume, so that it covers the next branch point.
@@ -112,7 +117,7 @@ func (s *Scheduler) waitForFeedStart(ctx context.Context, lease store.Lease) err
 		var isStopped bool
 		err := s.Pool.QueryRow(ctx, `SELECT is_feed_stopped FROM pgland.gate_state`).Scan(&isStopped)
 		if err == nil && isStopped && pollCount == int(time.Second/feedStartPollInterval) {
-			err = s.Store.Update(ctx, lease, store.Update{Progress: "waiting for the write transactions that began while pgland was idle"})
+			err = s.Store.Update(ctx, lease, store.Update{Progress: "waiting for the change feed, which was stopped while pgland was idle"})
 		}
 		if err != nil || !isStopped {
 			return err

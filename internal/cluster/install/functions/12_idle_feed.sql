@@ -12,3 +12,7 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
+
+-- Lets the idle feed's slot release the WAL before the transactions that are open now.
+CREATE OR REPLACE FUNCTION pgland.log_restart_point() RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN pg_catalog.pg_log_standby_snapshot();
