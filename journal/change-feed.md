@@ -161,3 +161,14 @@ being created. The feed's limit of 256 kB made that easy to reach, and a landing
 
 A test reproduces the crash at the same address. It needs the large write in the top-level transaction, and a small one in a
 subtransaction. My first attempt had them the other way round, and passed. [bugs/feed-start-crash.md](bugs/feed-start-crash.md) has the fix.
+
+## A blocked consumer lost the slot
+
+`TestAttemptEndsWhenTheFeedLags` failed once with "the replication slot was lost". It blocks the consumer for about 10 s, which is also `wal_sender_timeout`. The status updates come from
+another goroutine, so I expected them to continue. A probe blocked the consumer for 8 s while short messages arrived, and then read `reply_time` and both sockets with `ss`.
+
+In the failures, the small receive buffer had exhausted its memory before its window closed. Linux 6.18 dropped a segment, and then ignored the sender's later segments together with their
+acknowledgements. Both directions had a congestion window of 1 and a retransmission timeout of 3 to 6 s, and the status updates were queued behind one unacknowledged segment.
+
+The monitor now enlarges the buffer by 2 KiB whenever nothing was read for half a second, and the next read restores it. The updates stalled in **8 of 200** trials without that, and in **0 of 200** with it.
+`net.core.rmem_max` ends the growth, by default after about 50 s. A longer stall can still become a gap. I rejected reading ahead in another goroutine, which would add a handoff to every `Sync`.

@@ -94,11 +94,46 @@ A fault run with `disarm_min_rate = 0` and `disarm_timeout = "1ms"` had 34 kills
 
 My guess that the triggers cause it was wrong for that machine. Cores were idle. Slow commits started queues on the busiest accounts, and the added CPU time was in version chains and multixacts.
 
+## Passing unrelated writers with the gate
+
+Only the barrier passed an unrelated unarmed writer at first, and only after 50 ms. Dynamic SQL, large writes, `LOCK` and reads that keep changing waited for any batch job.
+
+The barrier needs a complete footprint because it validates rows. To exclude whole tables, observation suffices: the transaction's own locks, and its scan counters, which survive the rollback of a
+subtransaction. The audit already relies on both for tables that are not enrolled. The gate now closes beside unarmed writers, and the fence compares their tables with those. That takes two more
+readings of the lock table inside the fence, so an attempt still waits 5 ms for all writers first. Three test cases fail without the comparison.
+
+A writer of one of the landing's own tables remains a wait, whichever rows it has. It runs no further code of ours before its commit, and nothing else can stop that commit. The reference load's one-second
+transaction is such a writer, and is open a tenth of the time. I rejected arming at the submission: it would shorten that wait by one small rehearsal, and arm the gate for every keyed proposal.
+
+## Advancing the slot
+
+I had rejected advancing the slot because it reads all WAL, and had not measured it. For 41 MB of pgbench's WAL, in two runs:
+
+| | CPU time, ms |
+| --- | --- |
+| Decoding, without a socket | 386, 367 |
+| Decoding with an empty publication | 158, 243 |
+| `pg_replication_slot_advance` | 60, 56 |
+
+Each advance starts at the slot's restart point, so it reads the WAL about twice, provided that such a point is logged every second instead of every 15 s. An open write transaction holds that point
+back, and would make the cost quadratic, so the feed resumes once one is 5 s old.
+
+`pgland-bench run idle-overhead --rate 12000 --hot-row-rate 500 --size 50MB --quiet 5s --server-toml "scheduler.idle_timeout='1s'"` alternated with `'0s'`, for two runs of three rounds each:
+
+| µs a write, beside about 135 for plain PostgreSQL | Streaming | Advancing |
+| --- | --- | --- |
+| WAL senders with a database | 18.4 to 19.7 | 4.7 to 5.5 |
+| pgland's other sessions, which include the advance | 9.5 to 11.6 | 13.0 to 16.1 |
+| Both | 28.1 to 31.0 | 18.1 to 20.8 |
+
+The feed's 13 µs fell to about 3. **The benchmark's own figure rose**, from 12 and 13% to 21 and 26%, because it omits the first row, and because the customers' backends varied from 131 to 166 µs
+at a load average of 120. The 5% are missed either way: the disarmed triggers alone take 7%.
+
 ## Decisions
 
 - **Disarming is the default, above 2,000 write transactions a second.** Below that rate the gate takes under a tenth of a core, and landings should not wait for open transactions to save it.
-- **A landing waits for an unarmed writer, and is not refused.** Its delay is the price: up to a second beside the reference load's slow transaction, and a batch job's remaining time. `disarm_timeout = "0s"` avoids it.
+- **A landing waits for an unarmed writer of its tables, and is not refused.** Its delay is the price: up to a second beside the reference load's slow transaction, and a batch job's remaining time. `disarm_timeout = "0s"` avoids it.
 - **Arming replaces one function,** whose result is a constant in the plan of `register_write`. Disabling the triggers would save the remaining 7%, but needs a catalog write for each table in every landing, and a dump would keep it.
 - **The fence verifies the state,** so the leader's view of it can be outdated.
-- **The feed stops only with `idle_timeout`.** Its slot is then dropped, because advancing it reads all WAL. A new slot waits for every open write transaction.
+- **The feed stops after ten idle minutes, and keeps its slot.** Dropping the slot saved 3 µs more, but could not be the default, because a new one waits for every open write transaction.
 - **The node agent still polls every 4 ms.** A longer interval would save a fiftieth of a core, and delay the priority of the first fence.
