@@ -8,17 +8,23 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/testing/checker"
+	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
 // P2 across arming: each landing begins with a disarmed gate, beside transactions that wrote before it and commit during it.
+// Beside the last ones, a writer of another table stays open.
 func TestLandingThatArmsTheGateEqualsExecutionAtItsCommitPoint(t *testing.T) {
 	t.Parallel()
 	const (
-		landingCount  = 8
+		landingCount = 12
+		// batchJobCount of the landings run beside that writer.
+		batchJobCount = 4
 		customerCount = 3
 		source        = "INSERT INTO totals SELECT sum(balance) FROM accounts; DO $$ BEGIN PERFORM pg_sleep(0.002); END $$"
 	)
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.disarm_timeout = '1ms'\nscheduler.disarm_min_rate = 0")
+	batchJob := pgtest.Connect(t, h.GetAppURL())
+	pgtest.Execute(t, batchJob, `CREATE TABLE imports (id serial PRIMARY KEY)`)
 	h.startChecker(singleProbe)
 	ctx, stopCustomers := context.WithCancel(h.ctx)
 	defer stopCustomers()
@@ -33,10 +39,15 @@ func TestLandingThatArmsTheGateEqualsExecutionAtItsCommitPoint(t *testing.T) {
 			return err
 		})
 	}
-	for range landingCount {
+	for index := range landingCount {
 		id := h.rehearse(source)
 		h.waitForSQL(`SELECT NOT pgland.is_gate_armed()`)
+		pgtest.Execute(t, batchJob, `BEGIN`)
+		if index >= landingCount-batchJobCount {
+			pgtest.Execute(t, batchJob, `INSERT INTO imports DEFAULT VALUES`)
+		}
 		h.startLanding(source, id).requireOutcome(t, "")
+		pgtest.Execute(t, batchJob, `COMMIT`)
 	}
 	stopCustomers()
 	require.NoError(t, customers.Wait())
