@@ -17,6 +17,7 @@ Each file records one design decision: the problem, every option with its measur
 - [checker](checker.md): The checker: a commit log that survives failover
 - [commit-barrier](commit-barrier.md): A fence that does not wait for replication
 - [commit-gate](commit-gate.md): The fence for predicates: a gate at commit
+- [convoy](convoy.md): The convoy at 56,600 writes/s
 - [corpus](corpus.md): The corpus
 - [customer-errors](customer-errors.md): Errors that a landing could cause a customer
 - [declarations](declarations.md): Declarations

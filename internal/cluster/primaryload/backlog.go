@@ -36,8 +36,9 @@ func (b backlog) isOpen(now time.Time) bool {
 	return !b.startedAt.IsZero() && now.Sub(b.queuedAt) < backlogGap && now.Sub(b.startedAt) < historyWindow
 }
 
+// hasLongQueue does not use Sample.QueueLength, which omits most waiters of a queue that is longer than 0.1 s.
 func (b baseline) hasLongQueue(sample Sample) bool {
-	return sample.QueueLength > queueFactor*b.queueLength+queueMargin
+	return sample.RowWaiterCount > queueFactor*b.rowWaiterCount+queueMargin
 }
 
 // recordBacklog follows the addition of a sample.
@@ -48,7 +49,7 @@ func (h *History) recordBacklog() {
 	isContinued := !current.uninterruptedSince.IsZero() && sample.TakenAt.Sub(current.startedAt) < historyWindow
 	if !isContinued && !current.isOpen(sample.TakenAt) {
 		*current = backlog{}
-		if sample.QueueLength <= queueMargin {
+		if sample.RowWaiterCount <= queueMargin {
 			return
 		}
 		current.before = h.getBaseline()

@@ -12,7 +12,7 @@ import (
 func TestAllLandingsWaitForALastingBacklog(t *testing.T) {
 	monitor := NewMonitor(nil, testLimits)
 	findWaitReason := func(queueLength int, rate float64, duration time.Duration) string {
-		monitor.history.addSamples(Sample{QueueLength: queueLength}, rate, duration)
+		monitor.history.addSamples(Sample{RowWaiterCount: queueLength}, rate, duration)
 		reason := monitor.history.FindWaitReason(Work{}, testLimits)
 		assert.Equal(t, reason, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits))
 		assert.Equal(t, reason, monitor.FindDeferralReason())
@@ -40,7 +40,7 @@ func TestRehearsalsWaitForABacklogInTheSamplesOfANonLeader(t *testing.T) {
 		if !last.TakenAt.IsZero() {
 			takenAt = last.TakenAt.Add(nonLeaderInterval)
 		}
-		monitor.AddSample(Sample{TakenAt: takenAt, QueueLength: queueLength, TransactionCount: last.TransactionCount + 10_000})
+		monitor.AddSample(Sample{TakenAt: takenAt, RowWaiterCount: queueLength, TransactionCount: last.TransactionCount + 10_000})
 	}
 	for range historyWindow / nonLeaderInterval {
 		addSample(0)

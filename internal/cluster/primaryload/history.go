@@ -68,7 +68,7 @@ type recovery struct {
 }
 
 func (b baseline) isQueueing(sample Sample) bool {
-	return sample.RowWaiterCount > queueFactor*b.rowWaiterCount+queueMargin || sample.ActiveSessionCount > queueFactor*b.activeSessionCount+queueMargin
+	return b.hasLongQueue(sample) || sample.ActiveSessionCount > queueFactor*b.activeSessionCount+queueMargin
 }
 
 func (b baseline) toSample() Sample {
