@@ -89,6 +89,9 @@ func translateStepError(err error, step boundStep) error {
 	if databaseError.TableName != "" {
 		refusal.Table = databaseError.SchemaName + "." + databaseError.TableName
 	}
+	if databaseError.Code == pgerrcode.InvalidTransactionTermination {
+		refusal.Hint = "A stored procedure cannot commit, because the whole proposal is one transaction. Write its body as a DO block, whose COMMIT is ignored."
+	}
 	if refusal.Hint == "" {
 		refusal.Hint = "Correct the SQL and submit it again."
 	}

@@ -110,3 +110,18 @@ func TestStableFunctionIsStagedAsItsQuery(t *testing.T) {
 		})
 	}
 }
+
+// This is expected to fail: neither loop has a rule.
+func TestLoopWithACallOrAKeysetCanBeStaged(t *testing.T) {
+	f := startScenario(t, scenario{schema: batchedItemsSQL + `
+		CREATE PROCEDURE close_kind(closed_kind int) LANGUAGE plpgsql AS 'BEGIN UPDATE items SET version = 0 WHERE kind = closed_kind; END';`})
+	for _, body := range []string{
+		`DECLARE r record; BEGIN FOR r IN SELECT DISTINCT kind FROM rates LOOP CALL close_kind(r.kind); END LOOP; END`,
+		`DECLARE last_id int := 0; BEGIN WHILE last_id IS NOT NULL LOOP
+			WITH batch AS (UPDATE items SET version = 2 WHERE id IN (SELECT id FROM items WHERE id > last_id ORDER BY id LIMIT 500) RETURNING id)
+			SELECT max(id) INTO last_id FROM batch; END LOOP; END`,
+	} {
+		require.NotNil(t, f.rehearse(`DO $$`+body+`$$`).Evidence.Shadow.Obstacle, body)
+	}
+	t.Skip("expected failure: both loops are obstacles")
+}

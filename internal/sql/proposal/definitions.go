@@ -180,7 +180,7 @@ func (v *validator) validateFunction(statement *pg.Node, context validationConte
 	function := statement.GetCreateFunctionStmt()
 	schema, name := syntax.SplitName(function.Funcname)
 	if schema != temporarySchema {
-		return newError(line, "a permanent function is a schema change; if only this file uses it, name it pg_temp.%.63s, here and in each call", name)
+		return newError(line, "a function is a schema change, unless its name is pg_temp.%.63s here and in each call", name)
 	}
 	for _, option := range function.Options {
 		element := option.GetDefElem()

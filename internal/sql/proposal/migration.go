@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,8 @@ type Migration struct {
 	Sections []MigrationSection
 }
 
-// MigrationSection is a run of schema statements, and the data change that follows them.
+// MigrationSection is a run of schema statements, and the data change that follows them. In the file, that can begin
+// earlier, with statements that fill temporary tables with constants.
 type MigrationSection struct {
 	SchemaStatements []schemastep.Statement
 	// ChangeSource is the file without the other parts and the directive, with the same line numbers.
@@ -138,22 +140,15 @@ func (p *fileParser) isSchemaStep(statement *pg.Node) bool {
 	case *pg.DropStmt:
 		relation = convertToRelation(schemastep.GetObjectNames(node.Objects[0]))
 		// Inside a data change, this precedes the creation of a temporary table or a backup.
-		if node.RemoveType == pg.ObjectType_OBJECT_TABLE && p.migration.isInChange() {
+		if node.RemoveType == pg.ObjectType_OBJECT_TABLE && p.migration.isInChange {
 			return false
 		}
 	}
 	return schemastep.IsSchemaStatement(statement) && (relation == nil || !hasTemporaryName(relation) && !p.validator.isCreatedRelation(relation))
 }
 
-// isInChange reports whether a data statement has followed the last schema statement.
-func (m *migrationParser) isInChange() bool {
-	return len(m.Sections) > 0 && m.Sections[len(m.Sections)-1].ChangeLine > 0
-}
-
-// hasChange reports whether the file so far has a data statement.
-func (m *migrationParser) hasChange() bool {
-	return len(m.Sections) > 0 && m.Sections[0].ChangeLine > 0
-}
+// hasChange reports whether the file so far has a data statement that a schema statement cannot precede.
+func (m *migrationParser) hasChange() bool { return len(m.Sections) > 1 || m.isInChange }
 
 // getStatementRange includes the statement's semicolon.
 func (p *fileParser) getStatementRange(statement fileStatement) textRange {
@@ -185,9 +180,9 @@ func (p *fileParser) trackChangeStatement(statement fileStatement) error {
 	if len(migration.Sections) == 0 {
 		migration.addSection(0)
 	}
-	if !migration.isInChange() {
-		migration.Sections[len(migration.Sections)-1].ChangeLine = line
-	}
+	section := &migration.Sections[len(migration.Sections)-1]
+	section.ChangeLine = cmp.Or(section.ChangeLine, line)
+	migration.isInChange = migration.isInChange || !p.validator.loadsConstants(statement.node)
 	if strings.Contains(strings.ToLower(statement.sql), "search_path") {
 		migration.searchPathLine = line
 	}
@@ -217,7 +212,7 @@ func (p *fileParser) addSchemaStatement(statement fileStatement) error {
 		}
 		return err == nil && statement.node.GetCreateFunctionStmt() == nil
 	})
-	if len(migration.Sections) == 0 || migration.isInChange() {
+	if len(migration.Sections) == 0 || migration.isInChange {
 		migration.addSection(statement.start)
 		migration.earlierTemporaryNames = slices.Clone(p.validator.temporaryNames)
 	}
@@ -265,14 +260,14 @@ func (p *fileParser) finishMigration(script string) error {
 		return newError(migration.directiveLine, "pgland:migration cannot be combined with pgland:reverts or pgland:erasure; split the file")
 	case p.file.Drift.None:
 		return newError(migration.directiveLine, "pgland:migration cannot be combined with `pgland:drift none`; use `pgland:drift 0%%`")
-	case !migration.hasChange() && len(p.file.Checks)+len(p.file.Effects)+len(p.file.Targets) > 0:
+	case migration.Sections[0].ChangeLine == 0 && len(p.file.Checks)+len(p.file.Effects)+len(p.file.Targets) > 0:
 		return newError(migration.directiveLine, "the file has checks, effects or targets, but no data change to which they would belong")
 	case len(migration.Sections) > 1 && migration.Sections[1].ChangeLine > 0:
 		err := p.splitChanges(script)
 		if err != nil {
 			return err
 		}
-	case migration.hasChange():
+	case migration.Sections[0].ChangeLine > 0:
 		migration.Sections[0].ChangeSource = migration.removeRanges(script, migration.removedRanges)
 	default:
 		p.file.Statements = nil

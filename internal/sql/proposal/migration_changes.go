@@ -15,6 +15,8 @@ import (
 
 // changeSplitter has what splitChanges needs. Its ranges are in the order of the file.
 type changeSplitter struct {
+	// isInChange is true if the last section has a data statement for which loadsConstants is false.
+	isInChange bool
 	// sectionStarts has the offset of each of Migration.Sections.
 	sectionStarts []int
 	// directiveRanges apply to all changes, and settingRanges to the later ones. beginRanges belong to none.
@@ -29,8 +31,24 @@ type changeSplitter struct {
 
 func (m *migrationParser) addSection(start int) {
 	m.Sections = append(m.Sections, MigrationSection{})
+	m.isInChange = false
 	m.sectionStarts = append(m.sectionStarts, start)
 	m.definedNames = append(m.definedNames, nil)
+}
+
+// loadsConstants reports whether statement creates a temporary table or fills one, and uses no other relation and no function.
+// No schema statement can observe it, so those that follow it can land before it.
+func (d *definitions) loadsConstants(statement *pg.Node) bool {
+	isLoad := statement.GetCreateStmt() != nil || statement.GetInsertStmt() != nil || statement.GetCopyStmt() != nil
+	return isLoad && !syntax.Contains(statement, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			return !hasTemporaryName(node) && !d.isTemporaryRelation(node)
+		case *pg.FuncCall, *pg.ColumnRef, *pg.A_Indirection:
+			return true
+		}
+		return false
+	})
 }
 
 // trackSharedStatement takes a statement that is no schema step.

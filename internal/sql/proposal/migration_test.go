@@ -60,6 +60,16 @@ COMMIT;
 	}, file.Migration.ListChangeSources())
 }
 
+func TestSchemaStatementPrecedesConstantsInTemporaryTables(t *testing.T) {
+	t.Parallel()
+	const load = "CREATE TEMP TABLE input (id int);\nINSERT INTO input VALUES (1);\nCOPY input FROM STDIN;\n2\n\\.\n"
+	const update = "\nUPDATE t SET a = 1 WHERE id IN (TABLE input)"
+	file, err := Parse([]byte("-- pgland:migration\n" + load + "ALTER TABLE t ADD a int;" + update))
+	require.NoError(t, err)
+	require.Len(t, file.Migration.Sections, 1)
+	require.Equal(t, []string{"\n" + load + update}, file.Migration.ListChangeSources())
+}
+
 func TestMigrationRejectsAStatementWithItsLine(t *testing.T) {
 	t.Parallel()
 	const first = "-- pgland:migration\nALTER TABLE t ADD a int;\n"
@@ -86,7 +96,7 @@ func TestMigrationRejectsAStatementWithItsLine(t *testing.T) {
 		first + "ALTER TABLE t ADD CHECK (pg_terminate_backend(a))":                                "pg_terminate_backend is not allowed",
 		first + "DO $$ BEGIN ALTER TABLE t ADD b int; END $$":                                      "inside a DO block",
 		first + "DELETE FROM t; CREATE INDEX ON t (a);\nDELETE FROM u;\n-- pgland:check a\nSELECT": "between the data statements of lines 3 and 4",
-		first + "CREATE TEMP TABLE i (); CREATE INDEX ON t (a); TABLE i":                           "the temporary table i ends",
+		first + "CREATE TEMP TABLE i (LIKE t); CREATE INDEX ON t (a); TABLE i":                           "the temporary table i ends",
 		first + "-- pgland:batch t\nDELETE FROM t":                                                 "cannot be combined",
 		"-- pgland:migration\nDELETE FROM t; -- pgland:check a\nSELECT; CREATE INDEX ON t (a)":     "put the line `-- pgland:change`",
 		first + "BEGIN; CREATE INDEX ON t (a)":                                                     "has no COMMIT",
