@@ -14,6 +14,7 @@ package shadow
 // journal/batch-loops.md has the alternatives.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -54,7 +55,9 @@ type tableColumn struct {
 
 // unbatchedWrite is the statement for all batches.
 type unbatchedWrite struct {
-	node *pg.Node
+	// node is the UPDATE or DELETE. statement is node, or the INSERT that has it as a WITH query.
+	node      *pg.Node
+	statement *pg.Node
 	// scope has the variables in each batch.
 	scope linearScope
 	// limitedQuery is the part of node that had the LIMIT. It is nil for ranges, which have keyMargin.
@@ -166,6 +169,10 @@ func (b *batchBlock) newIterationScope(body []blockNode, counterName string) lin
 	for _, statement := range body {
 		delete(scope, b.findCountVariable(statement))
 		kind, fields := statement.split()
+		if kind == "execsql" {
+			_, countName := findCountedWrite(fields)
+			delete(scope, countName)
+		}
 		if kind != "assign" {
 			continue
 		}
@@ -185,11 +192,15 @@ func (b *batchBlock) unbatchLoop(kind string, fields blockFields, counterName st
 	if !isBatch || result.hasExit != (kind == "loop") {
 		return nil
 	}
-	node, err := parseStatement(result.writeSQL)
-	if err != nil || node.GetUpdateStmt() == nil && node.GetDeleteStmt() == nil {
+	statement, err := parseStatement(result.writeSQL)
+	if err != nil {
 		return nil
 	}
-	write := &unbatchedWrite{node: node, scope: result.writeScope}
+	node := cmp.Or(findCopiedWrite(statement), statement)
+	if node.GetUpdateStmt() == nil && node.GetDeleteStmt() == nil {
+		return nil
+	}
+	write := &unbatchedWrite{node: node, statement: statement, scope: result.writeScope}
 	if counterName == "" {
 		isBatch = b.removeLimit(write, kind, fields, result)
 	} else {
@@ -238,7 +249,7 @@ func (b *batchBlock) addUnbatchedWrite(ctx context.Context, write *unbatchedWrit
 			return err
 		}
 	}
-	sql, err := b.formatWithValues(write.node, write.scope)
+	sql, err := b.formatWithValues(write.statement, write.scope)
 	if err != nil {
 		return err
 	}
@@ -314,9 +325,13 @@ func (b *batchBlock) checkBatchIndependence(ctx context.Context, write *unbatche
 	if err != nil {
 		return err
 	}
+	archive, err := b.findArchive(write)
+	if err != nil {
+		return err
+	}
 	for _, other := range b.tables {
 		isRead := slices.Contains(traits.TableNames, other.Name) || slices.ContainsFunc(bound.RelationOIDs, func(oid uint32) bool {
-			return oid != written.OID && b.program.Catalog.GetRoot(oid) == other.Table
+			return oid != written.OID && (archive == nil || oid != archive.OID) && b.program.Catalog.GetRoot(oid) == other.Table
 		})
 		if isRead && other.isWritten() {
 			return newBatchObstacle("it reads %s, which the proposal writes", other.QualifiedName)

@@ -197,6 +197,12 @@ func (b *batchBlock) runIteration(scope linearScope, body []blockNode) (result i
 			result.writeScope = maps.Clone(scope)
 			rowCount = new(newTerm(termRowCount))
 			scope["found"] = *rowCount
+		case kind == "execsql" && result.writeSQL == "":
+			var countName string
+			result.writeSQL, countName = findCountedWrite(fields)
+			result.writeScope = maps.Clone(scope)
+			scope[countName] = newTerm(termRowCount)
+			isBatch = slices.Contains(b.integerNames, countName)
 		case kind == "getdiag" && rowCount != nil && slices.Contains(b.integerNames, b.findCountVariable(statement)):
 			scope[b.findCountVariable(statement)] = *rowCount
 		case kind == "assign":

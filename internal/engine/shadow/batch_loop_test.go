@@ -12,6 +12,7 @@ import (
 const (
 	batchedItemsSQL = `CREATE TABLE items (id int PRIMARY KEY, kind int, version int, price int NOT NULL DEFAULT 10);
 		INSERT INTO items SELECT i, i % 3 FROM generate_series(1, 1200) i;
+		CREATE TABLE old_items (LIKE items INCLUDING ALL);
 		CREATE TABLE rates (id int PRIMARY KEY, kind int, rate int); CREATE INDEX ON rates (kind); CREATE INDEX ON items (kind);
 		INSERT INTO rates SELECT i, i % 3, i FROM generate_series(1, 9) i;`
 	backfillLoopSQL = `DO $$DECLARE n int; total bigint := 0; batch_size CONSTANT int := 100; BEGIN LOOP
@@ -30,6 +31,12 @@ func TestBatchLoopGivesTheResultOfPlainSQL(t *testing.T) {
 		"joined batch": `DO $$DECLARE n int := 1; BEGIN WHILE n > 0 LOOP
 			WITH batch AS (SELECT id FROM items WHERE kind = 1 LIMIT 90) UPDATE items i SET kind = 7 FROM batch WHERE i.id = batch.id;
 			GET DIAGNOSTICS n = ROW_COUNT; END LOOP; END$$`,
+		"counted batch": `DO $$DECLARE n int; BEGIN LOOP
+			WITH deleted AS (DELETE FROM items WHERE id IN (SELECT id FROM items WHERE kind = 1 LIMIT 90) RETURNING 1) SELECT count(*) INTO n FROM deleted;
+			EXIT WHEN n = 0; END LOOP; END$$`,
+		"archived batch": `DO $$BEGIN LOOP
+			WITH moved AS (DELETE FROM items WHERE id IN (SELECT id FROM items WHERE kind = 1 LIMIT 90) RETURNING *) INSERT INTO old_items SELECT * FROM moved;
+			EXIT WHEN NOT FOUND; END LOOP; END$$`,
 		"constant ranges": `DO $$BEGIN FOR i IN 0..12 LOOP UPDATE items SET price = price + 1 WHERE id > i * 100 AND id <= (i + 1) * 100; END LOOP; END$$`,
 		"ranges between the extremes": `DO $$DECLARE low int; high int; BEGIN SELECT min(id), max(id) INTO low, high FROM items;
 			WHILE low <= high LOOP UPDATE items SET price = price * 2 WHERE id >= low AND id < low + 250 AND kind = 1; low := low + 250; END LOOP; END$$`,
@@ -67,17 +74,18 @@ func TestBatchLoopThatIsNotOneStatementIsAnObstacle(t *testing.T) {
 		increment    = `UPDATE items SET price = price + 1 WHERE `
 	)
 	for body, cause := range map[string]string{
-		`LOOP ` + limited + `; GET DIAGNOSTICS n = ROW_COUNT; EXIT WHEN n <= 90; END LOOP`:                    unrecognized,
-		`LOOP ` + limited + ` AND price > 0; EXIT WHEN NOT FOUND; END LOOP`:                                   unrecognized,
-		`FOR i IN 1..2 LOOP ` + limited + `; END LOOP`:                                                        unrecognized,
-		`FOR i IN 0..9 LOOP ` + increment + `id BETWEEN i * 100 AND i * 100 + 100; END LOOP`:                  unrecognized,
-		`FOR i IN 0..9 LOOP ` + increment + `id > i * 100 AND id < i * 100 + 100; END LOOP`:                   unrecognized,
-		`WHILE n < high LOOP ` + increment + `id >= n AND id < n + 100; n := n + 100; END LOOP`:               unrecognized,
-		`LOOP ` + increment + `id >= n AND id < n + 100; n := n + 100; EXIT WHEN NOT FOUND; END LOOP`:         unrecognized,
-		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND price > i; END LOOP`:       "read after it",
-		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND get_total() > 0; END LOOP`: "which the proposal",
-		`FOR i IN 0..9 LOOP DELETE FROM links WHERE id >= i AND id <= i; END LOOP`:                            "reference rows that it deletes",
-		`FOR i IN 0..9 LOOP DELETE FROM audited WHERE id >= i AND id <= i; END LOOP`:                          "generate identifiers",
+		`LOOP ` + limited + `; GET DIAGNOSTICS n = ROW_COUNT; EXIT WHEN n <= 90; END LOOP`:                                                         unrecognized,
+		`LOOP ` + limited + ` AND price > 0; EXIT WHEN NOT FOUND; END LOOP`:                                                                        unrecognized,
+		`LOOP WITH moved AS (` + limited + ` RETURNING *) INSERT INTO old_items SELECT * FROM moved WHERE id < 300; EXIT WHEN NOT FOUND; END LOOP`: unrecognized,
+		`FOR i IN 1..2 LOOP ` + limited + `; END LOOP`:                                                                                             unrecognized,
+		`FOR i IN 0..9 LOOP ` + increment + `id BETWEEN i * 100 AND i * 100 + 100; END LOOP`:                                                       unrecognized,
+		`FOR i IN 0..9 LOOP ` + increment + `id > i * 100 AND id < i * 100 + 100; END LOOP`:                                                        unrecognized,
+		`WHILE n < high LOOP ` + increment + `id >= n AND id < n + 100; n := n + 100; END LOOP`:                                                    unrecognized,
+		`LOOP ` + increment + `id >= n AND id < n + 100; n := n + 100; EXIT WHEN NOT FOUND; END LOOP`:                                              unrecognized,
+		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND price > i; END LOOP`:                                            "read after it",
+		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND get_total() > 0; END LOOP`:                                      "which the proposal",
+		`FOR i IN 0..9 LOOP DELETE FROM links WHERE id >= i AND id <= i; END LOOP`:                                                                 "reference rows that it deletes",
+		`FOR i IN 0..9 LOOP DELETE FROM audited WHERE id >= i AND id <= i; END LOOP`:                                                               "generate identifiers",
 	} {
 		declarations := `DECLARE n int := 0; high int; BEGIN `
 		if body[:5] == "WHILE" {

@@ -96,7 +96,7 @@ func TestMigrationRejectsAStatementWithItsLine(t *testing.T) {
 		first + "ALTER TABLE t ADD CHECK (pg_terminate_backend(a))":                                "pg_terminate_backend is not allowed",
 		first + "DO $$ BEGIN ALTER TABLE t ADD b int; END $$":                                      "inside a DO block",
 		first + "DELETE FROM t; CREATE INDEX ON t (a);\nDELETE FROM u;\n-- pgland:check a\nSELECT": "between the data statements of lines 3 and 4",
-		first + "CREATE TEMP TABLE i (LIKE t); CREATE INDEX ON t (a); TABLE i":                           "the temporary table i ends",
+		first + "CREATE TEMP TABLE i (LIKE t); CREATE INDEX ON t (a); TABLE i":                     "the temporary table i ends",
 		first + "-- pgland:batch t\nDELETE FROM t":                                                 "cannot be combined",
 		"-- pgland:migration\nDELETE FROM t; -- pgland:check a\nSELECT; CREATE INDEX ON t (a)":     "put the line `-- pgland:change`",
 		first + "BEGIN; CREATE INDEX ON t (a)":                                                     "has no COMMIT",

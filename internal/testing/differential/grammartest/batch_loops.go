@@ -51,6 +51,7 @@ func (g *generator) generateLimitLoop(assignment string) string {
 	batch := "SELECT id FROM seats WHERE " + g.pickText("note = 'note'", "note = 'note' AND amount < 6", "note = 'note' AND team_id IN (SELECT id FROM teams WHERE is_active)") + " ORDER BY id LIMIT 4"
 	write := g.pickText(
 		"DELETE FROM seats WHERE id IN ("+batch+")",
+		"WITH moved AS (DELETE FROM seats WHERE id IN ("+batch+") RETURNING *) INSERT INTO archive SELECT id, amount FROM moved",
 		assignment+", note = 'done' WHERE id = ANY (ARRAY("+batch+"))",
 		"WITH batch AS ("+batch+") "+assignment+", note = 'done' FROM batch WHERE seats.id = batch.id",
 		"UPDATE seats SET amount = amount + 2, note = CASE WHEN amount > 1 THEN 'done' ELSE note END WHERE id IN ("+batch+")",
