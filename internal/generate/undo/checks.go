@@ -40,7 +40,7 @@ func (e *ending) String() string {
 }
 
 // buildEnding also writes the data tables that the ending needs. tables has those of all changes.
-func (f *fileWriter) buildEnding(tables []*table, changes []*change) *ending {
+func (f *fileWriter) buildEnding(tables []*table, changes []*change, steps []step) *ending {
 	e := &ending{queries: map[string][]string{}}
 	changesByTable := map[*table][]*change{}
 	for _, change := range changes {
@@ -74,6 +74,9 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change) *ending {
 		for _, key := range t.referencingKeys {
 			if key.hasDeleteAction() && len(filterOperation(tableChanges, model.OperationDelete)) > 0 {
 				e.addQueries(referenceCheckName, f.buildReferenceQuery(key, changesByTable[key.child]))
+			}
+			if key.hasDeleteAction() && slices.ContainsFunc(steps, func(current step) bool { return current.group == group{t, model.OperationDelete} }) {
+				e.addQueries(referenceCheckName, f.buildLostChildQuery(key, changesByTable[key.child]))
 			}
 		}
 	}
@@ -143,16 +146,43 @@ func (t *table) formatKeyText(key []string, valueFormat string) string {
 // create. The foreign key's action would delete or change them silently.
 func (f *fileWriter) buildReferenceQuery(key *foreignKey, childChanges []*change) string {
 	child := key.child
-	var conditions []string
-	for index, column := range key.Columns {
-		conditions = append(conditions, fmt.Sprintf("p.%s = t.%s", quoteName(key.ReferencedColumns[index]), quoteName(column)))
-	}
 	query := fmt.Sprintf("SELECT %s FROM pgland_old.%s t\n  WHERE EXISTS (SELECT FROM pgland_old.%[3]s p WHERE %[4]s) AND NOT EXISTS (SELECT FROM pgland_new.%[3]s p WHERE %[4]s)",
-		child.formatColumns(key.Columns, ", ", "t.{column}"), child.QualifiedName, key.parent.QualifiedName, strings.Join(conditions, " AND "))
+		child.formatColumns(key.Columns, ", ", "t.{column}"), child.QualifiedName, key.parent.QualifiedName, key.formatCondition())
 	ownReferences := filterChanges(childChanges, func(c *change) bool { return c.landed != nil && c.changesAny(key.Columns) })
 	if len(ownReferences) > 0 {
 		query += "\n  EXCEPT ALL SELECT * FROM " + f.writeDataTable(child, child.listDataColumns(prefixLanded, key.Columns), ownReferences)
 	}
-	failingRow := child.formatFailingRow(child.formatKeyText(key.Columns, "t.{column}"), "NULL", "'references a row that the landing inserted'")
+	return key.formatReferenceProblem(query)
+}
+
+// buildLostChildQuery is buildReferenceQuery for a parent whose value the undo gives to another row, which hides
+// the deletion. It finds the children by their keys, so it returns "" for a table without one.
+func (f *fileWriter) buildLostChildQuery(key *foreignKey, childChanges []*change) string {
+	child := key.child
+	if len(child.Key) == 0 {
+		return ""
+	}
+	columns := mergeColumns(child.Key, key.Columns)
+	query := fmt.Sprintf("SELECT %[1]s FROM pgland_old.%[2]s t\n  WHERE EXISTS (SELECT FROM pgland_old.%[3]s p WHERE %[4]s) AND EXISTS (SELECT FROM pgland_new.%[3]s p WHERE %[4]s)"+
+		"\n  EXCEPT ALL SELECT %[1]s FROM pgland_new.%[2]s t", child.formatColumns(columns, ", ", "t.{column}"), child.QualifiedName, key.parent.QualifiedName, key.formatCondition())
+	ownRows := filterChanges(childChanges, func(c *change) bool { return c.landed != nil })
+	if len(ownRows) > 0 {
+		query += "\n  EXCEPT ALL SELECT * FROM " + f.writeDataTable(child, child.listDataColumns(prefixLanded, columns), ownRows)
+	}
+	return key.formatReferenceProblem(query)
+}
+
+// formatCondition joins the parent p and the child t.
+func (k *foreignKey) formatCondition() string {
+	var conditions []string
+	for index, column := range k.Columns {
+		conditions = append(conditions, fmt.Sprintf("p.%s = t.%s", quoteName(k.ReferencedColumns[index]), quoteName(column)))
+	}
+	return strings.Join(conditions, " AND ")
+}
+
+// formatReferenceProblem returns a failing row for each row of query, which has the columns of k.
+func (k *foreignKey) formatReferenceProblem(query string) string {
+	failingRow := k.child.formatFailingRow(k.child.formatKeyText(k.Columns, "t.{column}"), "NULL", "'references a row that the landing inserted'")
 	return fmt.Sprintf("%s FROM (\n  %s) t", failingRow, query)
 }

@@ -68,11 +68,11 @@ func TestUndoIsRefusedIfItWritesMoreThanTheInverse(t *testing.T) {
 	runUndoCases(t, map[string]undoCase{
 		"a cascade from a replaced parent": {
 			schema: productsSQL, change: `DELETE FROM products; INSERT INTO products (sku) VALUES ('a')`,
-			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "deletes 1 rows of table public.orders, which no pgland:target names (id=7)",
+			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "row sku=a of table public.orders references a row that the landing inserted",
 		},
 		"the same in a table that the landing wrote": {
 			schema: productsSQL, change: `DELETE FROM products; INSERT INTO products (sku) VALUES ('a'); INSERT INTO orders VALUES (1)`,
-			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "row id=7 of table public.orders is deleted by a trigger or a cascade of the undo",
+			later: `INSERT INTO orders VALUES (7, 'a')`, expected: "row sku=a of table public.orders references a row that the landing inserted",
 		},
 		"a key change that clears a later reference": {
 			schema: productsSQL, change: `UPDATE products SET sku = 'b'`, later: `INSERT INTO orders VALUES (7, 'b')`, expected: "public.orders, which no pgland:target names (id=7)",

@@ -98,7 +98,8 @@ func revertState(original, landed, current state) (expected state, conflicts []s
 			for column, value := range original[key] {
 				switch {
 				case value == landed[key][column]:
-				case column == "order_count" && current[key] != nil:
+				case column == "order_count" && current[key] == nil: // One of its orders has a conflict, or violates its foreign key.
+				case column == "order_count":
 					expected[key][column] = getOrderCount(current[key]) + getOrderCount(original[key]) - getOrderCount(landed[key])
 				case current[key] == nil || current[key][column] != landed[key][column]:
 					hasConflict = true

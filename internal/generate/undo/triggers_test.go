@@ -199,3 +199,23 @@ func TestUndoKeepsALaterTimeThatATriggerWouldKeep(t *testing.T) {
 		"after a clamped time": {schema: schema, change: `UPDATE jobs SET run_at = '2021-01-01'`, later: later, expected: "but the landing left"},
 	})
 }
+
+func TestUndoOfAReplacedParentDeletesNoLaterChild(t *testing.T) {
+	const (
+		schema = `CREATE TABLE products (id serial PRIMARY KEY, sku text UNIQUE); INSERT INTO products (sku) VALUES ('a');
+			CREATE TABLE entries (id serial PRIMARY KEY, sku text REFERENCES products (sku) ON DELETE CASCADE); INSERT INTO entries (sku) VALUES ('a');`
+		change = `DELETE FROM products; INSERT INTO products (sku) VALUES ('a'); INSERT INTO entries (sku) VALUES ('a');`
+	)
+	f := newFixture(t, schema)
+	writes, _, refusal := f.commit(t, change)
+	require.NoError(t, refusal)
+	file, err := f.buildUndo(t, writes)
+	require.NoError(t, err)
+	source := file.Source + "-- pgland:accept public.entries"
+	pgtest.Execute(t, f.customer, `INSERT INTO entries VALUES (9, 'a')`)
+	_, _, refusal = f.commit(t, source)
+	require.ErrorContains(t, refusal, "references a row that the landing inserted")
+	pgtest.Execute(t, f.customer, `DELETE FROM entries WHERE id = 9`)
+	_, _, refusal = f.commit(t, source)
+	require.NoError(t, refusal)
+}

@@ -74,7 +74,7 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 	for _, setting := range schema.exactSettings {
 		fmt.Fprintf(&file, "\n-- The data and the checks need the exact text of each value.\nSET LOCAL %s;\n", setting)
 	}
-	ending := file.buildEnding(tables, changes)
+	ending := file.buildEnding(tables, changes, steps)
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
 	}
