@@ -128,7 +128,7 @@ func (s *Stager) analyzeTables(ctx context.Context, control *pgx.Conn, jobID int
 // dropJob first waits for the writers that can still call the job's triggers. A job with rewrites
 // loses its other objects at the first call, and remains until a call after their end.
 func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) error {
-	isRewriting, err := s.startRewrites(ctx, control, jobID)
+	isRewriting, err := s.startRewrites(ctx, control, jobID, false)
 	if err != nil || isRewriting {
 		return err
 	}
@@ -149,7 +149,7 @@ func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) er
 	}
 	_, err = control.Exec(ctx, `SELECT pgland_shadow.drop_job($1)`, jobID)
 	if err == nil {
-		_, err = s.startRewrites(ctx, control, jobID)
+		_, err = s.startRewrites(ctx, control, jobID, false)
 	}
 	return err
 }

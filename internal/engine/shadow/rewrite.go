@@ -40,7 +40,7 @@ const (
 	listRewritesSQL = `SELECT job_id, table_oid, coalesce((pg_identify_object('pg_class'::regclass, table_oid, 0)).identity, ''), role_name::text,
 		  pgland.derive_secret('rewrite of shadow job ' || job_id)
 		FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id
-		WHERE id = $1 AND transaction_id IS NOT NULL AND NOT EXISTS (SELECT FROM pgland_shadow.relations r WHERE r.job_id = id)`
+		WHERE id = $1 AND transaction_id IS NOT NULL AND ($2 OR NOT EXISTS (SELECT FROM pgland_shadow.relations r WHERE r.job_id = id))`
 	rewriteRowsSQL = `SELECT last_position::pg_catalog.text, is_done FROM pgland_shadow.rewrite_rows($1, $2, $3, $4, $5, $6)`
 )
 
@@ -79,9 +79,10 @@ type rewrite struct {
 	Secret    string
 }
 
-// startRewrites starts those of a job whose replaced files are dropped, unless they are running. It reports whether the job has any.
-func (s *Stager) startRewrites(ctx context.Context, control *pgx.Conn, jobID int64) (bool, error) {
-	rows, _ := control.Query(ctx, listRewritesSQL, jobID)
+// startRewrites starts those of a job, unless they are running, and reports whether the job has any. A rewrite can double
+// its table, so the replaced files must be dropped first, unless hasFreeSpace says that the disk has room for both.
+func (s *Stager) startRewrites(ctx context.Context, control *pgx.Conn, jobID int64, hasFreeSpace bool) (bool, error) {
+	rows, _ := control.Query(ctx, listRewritesSQL, jobID, hasFreeSpace)
 	rewrites, err := pgx.CollectRows(rows, pgx.RowToStructByPos[rewrite])
 	for _, pending := range rewrites {
 		_, isRunning := s.runningRewrites.LoadOrStore(pending, true)

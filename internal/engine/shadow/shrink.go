@@ -29,6 +29,10 @@ func (s *Stager) shrinkTables(ctx context.Context, control *pgx.Conn, jobID int6
 		var tableName *string
 		var hasDroppedIndex bool
 		err = control.QueryRow(ctx, `SELECT target::text, has_dropped_index FROM pgland_shadow.prepare_shrinking($1)`, jobID).Scan(&tableName, &hasDroppedIndex)
+		if err == nil && tableName != nil {
+			// prepare_shrinking returns a table only if four times the job's size is free.
+			_, err = s.startRewrites(ctx, control, jobID, true)
+		}
 		if err != nil || hasDroppedIndex {
 			return false, err
 		}

@@ -36,3 +36,18 @@ func TestLargeTableIsTruncatedInStepsBeforeItIsDropped(t *testing.T) {
 	_, err := pgtest.Connect(t, f.ServiceURL).Exec(t.Context(), `SELECT pgland_shadow.delete_last_pages('public.documents', 1, 0)`)
 	require.ErrorContains(t, err, "is not a discarded shadow table")
 }
+
+func TestRewriteDoesNotWaitForTheShrinking(t *testing.T) {
+	t.Parallel()
+	f, _ := startLeaderOfCluster(t, 0, `
+		CREATE TABLE documents (id int PRIMARY KEY, version int NOT NULL, body text) WITH (fillfactor = 10);
+		INSERT INTO documents SELECT id, 0, repeat('x', 800) FROM generate_series(1, 6000) id`)
+	f.Exec(t, `ALTER FUNCTION pgland_shadow.delete_last_pages RENAME TO unavailable_function`)
+	f.requireLanded(f.newLanding(f.submit(`UPDATE documents SET version = version + 1 WHERE id <= 3000`)))
+	f.waitUntil(`NOT EXISTS (SELECT FROM pgland_shadow.rewrites)`)
+	assert.Equal(t, "3000", f.queryText(`SELECT count(*) FROM documents d, pgland_shadow.jobs j WHERE version = 1 AND age(d.xmin) < age(j.transaction_id::xid)`))
+	assert.Equal(t, "1", f.queryText(`SELECT count(*) FROM pg_class WHERE starts_with(relname, 'discarded_')`))
+
+	f.Exec(t, `ALTER FUNCTION pgland_shadow.unavailable_function RENAME TO delete_last_pages`)
+	f.waitForCleanup()
+}

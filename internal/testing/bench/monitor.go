@@ -20,6 +20,7 @@ const (
 // figuresSQL leaves out the branch hosts, which are standbys too, and vacuums,
 // whose snapshots do not delay pruning. It also leaves out idle sessions: one that
 // is reading notifications has a brief snapshot, and the xact_start of its LISTEN.
+// A shadow landing's clock transaction has a snapshot only during a statement, so its age counts from query_start.
 const figuresSQL = `
 	SELECT
 		(SELECT coalesce(1000 * extract(epoch FROM max(replay_lag)), 0) FROM pg_stat_replication
@@ -30,11 +31,11 @@ const figuresSQL = `
 			WHERE starts_with(slot_name, 'pgland')),
 		(pg_current_wal_lsn() - '0/0')::bigint,
 		array(SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity WHERE application_name = '` + workload.ApplicationName + `' AND state = 'active'),
-		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(xact_start)), 0),
-		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(xact_start) FILTER (WHERE starts_with(application_name, 'pgland_'))), 0),
-		coalesce((array_agg(concat_ws(', ', application_name, state, wait_event, left(query, 200)) ORDER BY xact_start)
+		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(held_since)), 0),
+		coalesce(1000 * extract(epoch FROM clock_timestamp() - min(held_since) FILTER (WHERE starts_with(application_name, 'pgland_'))), 0),
+		coalesce((array_agg(concat_ws(', ', application_name, state, wait_event, left(query, 200)) ORDER BY held_since)
 			FILTER (WHERE starts_with(application_name, 'pgland_')))[1], '')
-	FROM pg_stat_activity
+	FROM pg_stat_activity, LATERAL (SELECT CASE application_name WHEN 'pgland_shadow_clock' THEN query_start ELSE xact_start END) snapshot (held_since)
 	WHERE backend_type = 'client backend' AND (backend_xmin IS NOT NULL OR backend_xid IS NOT NULL)
 		AND state <> 'idle' AND NOT starts_with(query, 'VACUUM')`
 
