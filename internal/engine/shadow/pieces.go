@@ -130,10 +130,16 @@ func (c piece) formatRows(w workspace) string {
 		return fmt.Sprintf(`(SELECT *, ctid, tableoid FROM %s WHERE %s = %s)`, c.fragment.getName(w), originColumn, c.fragment.owner.table.formatMirroredOrigin())
 	case c.fragment != nil:
 		return c.fragment.getName(w)
-	case w.isMirror:
-		return w.expand(c.table, `(SELECT *, {t.origin} AS %s FROM {work} t WHERE %s)`, originColumn, c.table.formatMirrorFilter("t"))
 	}
-	return w.expand(c.table, `(SELECT *, {t.origin} AS %s FROM {`+c.relation+`} t)`, originColumn)
+	return c.formatOwnRows(w, "*")
+}
+
+// formatOwnRows is formatRows for a piece without a fragment. values is a select list over its rows t.
+func (c piece) formatOwnRows(w workspace, values string) string {
+	if w.isMirror {
+		return w.expand(c.table, `(SELECT %s, {t.origin} AS %s FROM {work} t WHERE %s)`, values, originColumn, c.table.formatMirrorFilter("t"))
+	}
+	return w.expand(c.table, `(SELECT %s, {t.origin} AS %s FROM {`+c.relation+`} t)`, values, originColumn)
 }
 
 // stagePiece makes the workspace of the piece's owner have columns of its rows, and returns that owner.

@@ -37,22 +37,24 @@ type writeClauses struct {
 	relation  *pg.RangeVar
 	with      **pg.WithClause
 	returning *[]*pg.Node
+	// where is nil except for an UPDATE and a DELETE.
+	where **pg.Node
 }
 
 func getClauses(node *pg.Node) writeClauses {
 	switch statement := syntax.Unwrap(node).(type) {
 	case *pg.InsertStmt:
-		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList}
+		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList, nil}
 	case *pg.UpdateStmt:
-		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList}
+		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList, &statement.WhereClause}
 	case *pg.DeleteStmt:
-		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList}
+		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList, &statement.WhereClause}
 	case *pg.MergeStmt:
-		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList}
+		return writeClauses{statement.Relation, &statement.WithClause, &statement.ReturningList, nil}
 	case *pg.SelectStmt:
-		return writeClauses{nil, &statement.WithClause, new([]*pg.Node)}
+		return writeClauses{nil, &statement.WithClause, new([]*pg.Node), nil}
 	}
-	return writeClauses{nil, new(*pg.WithClause), new([]*pg.Node)}
+	return writeClauses{nil, new(*pg.WithClause), new([]*pg.Node), nil}
 }
 
 // getAlias returns the name by which a statement refers to relation.

@@ -35,6 +35,8 @@ type placedWrite struct {
 	// statement follows formatPrefix, and names the target as the file does.
 	statement    *pg.Node
 	formatPrefix formatter
+	// isOnlyPlacement is true if no other unit evaluates the write.
+	isOnlyPlacement bool
 }
 
 func formatNothing(workspace) string { return "" }
@@ -80,7 +82,8 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	}
 	placements, err := p.place(ctx, analyzed)
 	for index := 0; err == nil && index < len(placements); index++ {
-		err = p.addModification(ctx, placedWrite{placement: placements[index], write: added, target: target}, analyzed, description)
+		placed := placedWrite{placement: placements[index], write: added, target: target, isOnlyPlacement: len(placements) == 1}
+		err = p.addModification(ctx, placed, analyzed, description)
 	}
 	return err
 }
@@ -173,6 +176,15 @@ func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg
 	if err != nil {
 		return err
 	}
+	// The lowered form reads the workspace twice, which only a join needs.
+	isPlain := countNodes[*pg.RangeVar](bound) == 1 && bound.GetMergeStmt() == nil && *getClauses(bound).with == nil
+	switch {
+	case isPlain:
+	case placed.isOnlyPlacement && !placed.isRepeated && bound.GetMergeStmt() == nil:
+		placed.addTIDCondition()
+	default:
+		placed.owner.joinsByKey = true
+	}
 	getWorkName := func(w workspace) string { return w.expand(t, `{work}`) }
 	lowered, err := p.formatWrite(placed, placed.anchor, getWorkName, "")
 	if err != nil {
@@ -191,8 +203,6 @@ func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg
 				p.routines.Rewrite(placed.formatSource(w), w.schema), p.routines.Rewrite(formatOnce(w), w.schema)))
 		}
 	}
-	// The lowered form reads the workspace twice, which only a join needs.
-	isPlain := countNodes[*pg.RangeVar](bound) == 1 && bound.GetMergeStmt() == nil && *getClauses(bound).with == nil
 	if isPlain {
 		step.projection, err = newProjection(bound, placed.returned)
 		placed.statement = bound
@@ -206,9 +216,19 @@ func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg
 			return plain(w)
 		}
 	}
-	placed.owner.joinsByKey = placed.owner.joinsByKey || !isPlain
 	p.addStep(placed.owner, step)
 	return err
+}
+
+// addTIDCondition makes an UPDATE or a DELETE of own rows find each target row by its TID, so that the workspace needs no
+// index. An index costs an entry for each row version, and its truncation at each commit discards the statements' plans.
+func (w placedWrite) addTIDCondition() {
+	w.sources[w.Target] = func(current workspace) string {
+		return w.anchor.formatOwnRows(current, `*, t.ctid AS `+relational.TIDColumn)
+	}
+	condition := syntax.ParseExpression(w.AddTargetTID())
+	where := getClauses(w.statement).where
+	*where = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, append(syntax.ListConjuncts(*where), condition), 0)
 }
 
 // formatWrite returns placed.statement for the workspace's relation of written, which getName names.

@@ -7,7 +7,13 @@ import (
 	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
-var originType = &dataType{Name: "pg_catalog.text", Collation: `pg_catalog."C"`, Equality: builtInEquality, IsCanonical: true}
+// TIDColumn is the column that [Division.AddTargetTID] adds.
+const TIDColumn = "pgland_tid"
+
+var (
+	originType = &dataType{Name: "pg_catalog.text", Collation: `pg_catalog."C"`, Equality: builtInEquality, IsCanonical: true}
+	tidType    = &dataType{Name: "pg_catalog.tid", Equality: builtInEquality, IsCanonical: true}
+)
 
 // findOnlyPath returns the path to the scan of read, or nil unless the statement refers to it once.
 func (d *Division) findOnlyPath(read *Read) scanPath {
@@ -116,23 +122,36 @@ func equatesKeys(equalities []equality, source, target *Read) bool {
 // SetAnchor takes a result of FindAnchorGroup.
 func (d *Division) SetAnchor(group []*Read) {
 	for _, driver := range d.listDrivers(group[0], group[1:]) {
-		origin := &column{name: fmt.Sprintf("%s_%d", OriginColumn, len(d.origins)), dataType: originType, isUsed: true}
-		origin.origin = origin
-		driver.relation.Columns = append(slices.Clip(driver.relation.Columns), attribute{Name: OriginColumn, Type: originType})
-		driver.scan.columns = append(driver.scan.columns, origin)
-		for _, ancestor := range d.findOnlyPath(driver) {
-			switch ancestor := ancestor.(type) {
-			case *project:
-				if !ancestor.keepsInput {
-					ancestor.definitions = append(ancestor.definitions, definition{column: origin, value: expression{origin}})
-				}
-			case *aggregate:
-				ancestor.groupColumns = append(slices.Clip(ancestor.groupColumns), origin)
-			case *window:
-				ancestor.partitionColumns = append(slices.Clip(ancestor.partitionColumns), origin)
-			}
-		}
-		d.origins = append(d.origins, origin)
+		name := fmt.Sprintf("%s_%d", OriginColumn, len(d.origins))
+		d.origins = append(d.origins, d.addPassedColumn(driver, attribute{Name: OriginColumn, Type: originType}, name))
 	}
 	d.anchors = mapSlice(group, func(read *Read) *scan { return read.scan })
+}
+
+// AddTargetTID follows SetAnchor. It makes [SourceName] return [TIDColumn], which the Source of d.Target must then have.
+// It returns the condition that the statement's target row is at that TID.
+func (d *Division) AddTargetTID() string {
+	d.outputs = append(slices.Clip(d.outputs), d.addPassedColumn(d.Target, attribute{Name: TIDColumn, Type: tidType}, TIDColumn))
+	return targetName + ".ctid " + builtInEquality + " " + TIDColumn
+}
+
+// addPassedColumn adds an attribute to the relation of read, and passes it through every operator above that as the column name.
+func (d *Division) addPassedColumn(read *Read, added attribute, name string) *column {
+	passed := &column{name: name, dataType: added.Type, isUsed: true}
+	passed.origin = passed
+	read.relation.Columns = append(slices.Clip(read.relation.Columns), added)
+	read.scan.columns = append(read.scan.columns, passed)
+	for _, ancestor := range d.findOnlyPath(read) {
+		switch ancestor := ancestor.(type) {
+		case *project:
+			if !ancestor.keepsInput {
+				ancestor.definitions = append(ancestor.definitions, definition{column: passed, value: expression{passed}})
+			}
+		case *aggregate:
+			ancestor.groupColumns = append(slices.Clip(ancestor.groupColumns), passed)
+		case *window:
+			ancestor.partitionColumns = append(slices.Clip(ancestor.partitionColumns), passed)
+		}
+	}
+	return passed
 }
