@@ -20,6 +20,8 @@ type projection struct {
 	// alias is the name by which the expressions refer to the row.
 	alias     string
 	condition string
+	// formatParents is nil except for ON DELETE CASCADE. It returns a FROM item for the deleted parent rows, which condition reads.
+	formatParents formatter
 	// values has the expression for each assigned column.
 	values map[string]string
 	// returned, which may be nil, receives the expressions in returnedValues.
@@ -47,6 +49,24 @@ func newProjection(bound *pg.Node, returned *table) (*projection, error) {
 		return nil, nil
 	}
 	return projected, parts.err
+}
+
+// newCascadeProjection returns nil unless bound is the DELETE that addDeletionRule generates, and the parents' rows have an index.
+func (p *planner) newCascadeProjection(placed placedWrite, bound *pg.Node) (*projection, error) {
+	statement := bound.GetDeleteStmt()
+	for _, read := range placed.ListReads() {
+		parents := p.locals[read.OID]
+		if statement == nil || parents == nil || parents.deletedFrom == nil || len(placed.ListSearchedColumns(read)) == 0 {
+			continue
+		}
+		var parts printer
+		alias := syntax.QuoteIdentifier(getAlias(statement.UsingClause[0].GetRangeVar()))
+		return &projection{
+			alias: getAlias(statement.Relation), condition: parts.formatExpression(statement.WhereClause),
+			formatParents: func(w workspace) string { return placed.sources[read](w) + " " + alias },
+		}, parts.err
+	}
+	return nil, nil
 }
 
 // findProjectedStep returns nil if the unit's statements must run on the workspace.
@@ -103,7 +123,14 @@ func (p *plan) formatFill(s *script, w workspace, rows string) string {
 	}
 	projected := s.projected.projection
 	alias := syntax.QuoteIdentifier(projected.alias)
-	source := `pgland_live ` + alias + ` WHERE ` + projected.condition
+	condition := projected.condition
+	if projected.formatParents != nil {
+		// The column makes each row search the parents' index only once.
+		rows = fmt.Sprintf(`SELECT *, EXISTS (SELECT FROM %s WHERE %s OFFSET 0) AS pgland_has_deleted_parent FROM (%s OFFSET 0) %s`,
+			projected.formatParents(w), condition, rows, alias)
+		condition = `pgland_has_deleted_parent`
+	}
+	source := `pgland_live ` + alias + ` WHERE ` + condition
 	parts := []string{fmt.Sprintf(`pgland_live AS (%s OFFSET 0)`, rows), t.expand(`pgland_unchanged AS (INSERT INTO {work} ({stored}) SELECT {stored} FROM %s IS NOT TRUE)`, source)}
 	returnedValues := strings.Join(append(slices.Clip(projected.returnedValues), t.formatOrigin(projected.alias)), ", ")
 	written := `SELECT ` + returnedValues + ` FROM ` + source

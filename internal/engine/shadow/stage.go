@@ -26,6 +26,8 @@ const (
 	// Each step extends it, up to maxBatchDuration, so that its fixed cost stays a small share.
 	stepDuration     = 5 * time.Millisecond
 	maxBatchDuration = 75 * time.Millisecond
+	// comparisonBatchDuration applies on a branch, which has no hot row, and whose commits truncate files slowly.
+	comparisonBatchDuration = 400 * time.Millisecond
 	// maxStartingWorkers limits the CPU time that cold sessions take from customers at once.
 	maxStartingWorkers = 2
 	maxBatchFailures   = 20
@@ -172,6 +174,9 @@ func adaptRowCount(rowCount int, elapsed, duration time.Duration) int {
 
 func (j *job) runWorker(ctx context.Context, worker *execution.Session, s *script, cursor *rangeCursor, limiter pacer) error {
 	duration := min(batchDuration+time.Duration(len(s.rangeSteps))*stepDuration, maxBatchDuration)
+	if j.findings != nil {
+		duration = comparisonBatchDuration
+	}
 	for rowCount, stagedCount, elapsed := j.limits.firstBatchRows, 0, time.Duration(0); ; {
 		err := limiter.wait(ctx, stagedCount, elapsed)
 		if err != nil {

@@ -215,6 +215,8 @@ func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg
 			}
 			return plain(w)
 		}
+	} else if err == nil {
+		step.projection, err = p.newCascadeProjection(placed, bound)
 	}
 	p.addStep(placed.owner, step)
 	return err
