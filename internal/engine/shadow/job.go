@@ -46,6 +46,8 @@ type job struct {
 	reportProgress func(string)
 	// rangeConflictCount counts the landing's earlier jobs whose sequence range customers reached.
 	rangeConflictCount int
+	// followsOutage is true if the job replaces one that a change of leader has probably ended.
+	followsOutage bool
 
 	id     int64
 	secret string

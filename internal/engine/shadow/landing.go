@@ -167,6 +167,7 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 			return err
 		}
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves, rangeConflictCount: l.rangeConflictCount}
+		l.job.followsOutage = l.restarts.totalCount > l.rangeConflictCount && time.Since(l.stager.startedAt) < maxOutageAge
 		l.job.clock = &l.clock
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)

@@ -4,12 +4,15 @@ package shadow
 // that sequence, which the swap claims. See 28_sequence_ranges.sql.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
 )
@@ -18,6 +21,10 @@ const (
 	verifyRangesSQL = `SELECT pgland_shadow.verify_sequence_ranges($1, $2, $3, $4)`
 	// minRangeDuration covers the waits for snapshots and locks.
 	minRangeDuration = 2 * time.Minute
+	// For maxOutageAge after a change of leader, customers can still be reconnecting. A sample of their rate
+	// then waits for their first value, for at most maxSequenceWait.
+	maxOutageAge    = 30 * time.Second
+	maxSequenceWait = 3 * time.Second
 )
 
 // formatRangedDefault returns the expression that replaces a call of nextval on sequenceOID.
@@ -28,6 +35,12 @@ func formatRangedDefault(sequenceOID uint32) string {
 
 // createSequenceRanges precedes the job's first batch. Each earlier conflict doubles the distance of the ranges.
 func (j *job) createSequenceRanges(ctx context.Context) error {
+	if j.followsOutage && len(j.rangedSequenceOIDs) > 0 {
+		err := j.waitForSequenceUse(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	duration := minRangeDuration + maxSlowdown*(execution.SumDurations(j.expected.Durations)+time.Duration(j.countCopiedRows())*copyRowDuration)
 	for _, oid := range j.rangedSequenceOIDs {
 		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5)`,
@@ -37,6 +50,24 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForSequenceUse returns once each ranged sequence has advanced, or after maxSequenceWait.
+func (j *job) waitForSequenceUse(ctx context.Context) error {
+	const selectPositionsSQL = `SELECT ARRAY(SELECT COALESCE(pg_catalog.pg_sequence_last_value(oid), 0) FROM pg_catalog.unnest($1::pg_catalog.oid[]) oid)`
+	connection := j.workers[0].GetConnection()
+	var firstPositions []int64
+	err := connection.QueryRow(ctx, selectPositionsSQL, j.rangedSequenceOIDs).Scan(&firstPositions)
+	j.reportProgress("waiting for customers to use the sequences again")
+	for deadline := time.Now().Add(maxSequenceWait); err == nil && time.Now().Before(deadline); {
+		var positions []int64
+		err = connection.QueryRow(ctx, selectPositionsSQL, j.rangedSequenceOIDs).Scan(&positions)
+		if slices.EqualFunc(positions, firstPositions, func(position, first int64) bool { return position != first }) {
+			break
+		}
+		err = cmp.Or(err, clock.Sleep(ctx, pausePollInterval))
+	}
+	return err
 }
 
 // queueRangeSettings makes the settings that formatRangedDefault reads. A comparison uses the branch's own sequences.
@@ -60,6 +91,14 @@ func (j *job) findRangeConflict(ctx context.Context) error {
 		return nil
 	}
 	return &restartError{cause: err.Error()}
+}
+
+// stopAtRangeConflict ends the staging if a sequence has reached its range, which the swap would find only after the whole copy.
+func (j *job) stopAtRangeConflict(ctx context.Context) {
+	conflict := j.findRangeConflict(ctx)
+	if conflict != nil {
+		j.stopStaging(conflict)
+	}
 }
 
 // claimingSwap is a swap that claims its job's ranges.

@@ -45,6 +45,7 @@ type Stager struct {
 	tasks sync.WaitGroup
 	// lifetime ends the tasks that outlast a landing.
 	lifetime    context.Context
+	startedAt   time.Time
 	claims      tableClaims
 	remoteApply remoteApplyUse
 	copySlots   *semaphore.Weighted
@@ -64,6 +65,7 @@ type Stager struct {
 // Start returns a Stager that works until ctx ends. The caller then calls Wait.
 func Start(ctx context.Context, options Options) *Stager {
 	s := &Stager{Options: options, lifetime: ctx, copySlots: semaphore.NewWeighted(maxCopyingJobs), wake: make(chan struct{}, 1), detached: make(chan struct{}, 1)}
+	s.startedAt = time.Now()
 	s.swapped = make(chan struct{}, 1)
 	s.rewriteSlots = semaphore.NewWeighted(maxRewritingTables)
 	s.tasks.Go(func() { s.repeatCleanup(ctx, s.swapped, needsAnalysisSQL, s.analyzeTables) })

@@ -86,6 +86,7 @@ func (t *throttle) run(ctx context.Context) {
 		if time.Since(reportedAt) >= progressInterval && ctx.Err() == nil {
 			reportedAt = polledAt
 			t.job.reportProgress(t.describeProgress(activeTime, pace.StopCause, pace.SlowCause))
+			t.job.stopAtRangeConflict(ctx)
 		}
 		_ = clock.Sleep(ctx, pausePollInterval) // The loop's condition reports the end of ctx.
 	}
