@@ -81,15 +81,28 @@ func (j *job) markFirstRows(ctx context.Context, worker *execution.Session) erro
 	return err
 }
 
-// addMarkers gives one to the leaves that lack it. If there are any, the barrier must pass again.
-func (j *job) addMarkers(ctx context.Context) error {
-	var unmarkedOIDs []uint32
+// markLaterLeaves follows the last range. It marks the partitions that got no row from a unit's first range.
+func (j *job) markLaterLeaves(ctx context.Context) error {
+	unmarkedOIDs, err := j.listUnmarkedLeaves(ctx)
+	if err != nil || len(unmarkedOIDs) == 0 {
+		return err
+	}
+	return j.markFirstRows(ctx, j.workers[0])
+}
+
+func (j *job) listUnmarkedLeaves(ctx context.Context) (unmarkedOIDs []uint32, err error) {
 	batch := j.beginBatch()
 	batch.queueUnmarkedLeaves(func(leafOIDs []uint32) error {
 		unmarkedOIDs = append(unmarkedOIDs, leafOIDs...)
 		return nil
 	})
-	err := batch.commit(ctx, j.workers[0])
+	err = batch.commit(ctx, j.workers[0])
+	return unmarkedOIDs, err
+}
+
+// addMarkers gives one to the leaves that lack it. If there are any, the barrier must pass again.
+func (j *job) addMarkers(ctx context.Context) error {
+	unmarkedOIDs, err := j.listUnmarkedLeaves(ctx)
 	if err != nil || len(unmarkedOIDs) == 0 {
 		return err
 	}

@@ -127,6 +127,12 @@ func (j *job) stageRanges(ctx context.Context, limiter pacer) error {
 			j.progress.isStaged[s.number] = true
 		}
 	}
+	if j.id != 0 {
+		err := j.markLaterLeaves(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	// The plans were made for large batches.
 	for _, worker := range j.workers {
 		_, err := worker.GetConnection().Exec(ctx, `DISCARD PLANS`)
