@@ -150,8 +150,9 @@ var (
 		"DELETE FROM teams t WHERE NOT EXISTS (SELECT FROM seats WHERE team_id = t.id)",
 	}
 	// Two seats exchange their values, or each takes the position of another in its team.
+	// If only one of the two had no team, an immediate unique constraint would fail for one physical order of the rows.
 	reorderingWrites = []string{
-		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN (($seat, $other), ($other, $seat))",
+		"UPDATE seats s SET position = o.position, team_id = o.team_id FROM seats o WHERE (s.id, o.id) IN (($seat, $other), ($other, $seat)) AND (s.team_id IS NULL) = (o.team_id IS NULL)",
 		"UPDATE seats SET position = (position + 7) % 24 + 1 WHERE team_id % 2 = $team % 2",
 		"UPDATE seats SET position = -position WHERE team_id IS NOT NULL; UPDATE seats SET position = (15 - position) % 24 + 1 WHERE position < 0",
 	}
