@@ -41,4 +41,7 @@ One run each, on 3 cores of a saturated machine, at 1,500 transactions a second.
 | 20 ranges, 200,000 rows | refused for contention | 35.7 s, `shadow` |
 | Function in `SET`, 1,478 rows | no verdict in 55 s | 7.8 s, `optimistic` |
 
-The differential test ran 93 generated cases without a difference, and staged 42 of them. The loop that calls a procedure is still not staged.
+The differential test ran 164 generated cases, of which 69 landed by `shadow`. Its one difference was a defect of the generator: a customer's exchange of two
+rows under an immediate unique constraint, which plain PostgreSQL accepts in only one physical order. The loop that calls a procedure is still not staged.
+
+The first version of the inlining gave a wrong value for `(SELECT a, b) q` over two parameters, because the output columns took their arguments' names. A review found it, not the generated cases.

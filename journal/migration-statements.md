@@ -9,7 +9,7 @@ data statements, a backfill of a column's own default, `TRUNCATE`, `NOTIFY` and 
 
 **DDL between data statements.** Moving it before or after them would keep one atomic change, but `SELECT *` and a trigger's `to_jsonb(NEW)` observe an added
 column. Each run of data statements is a part instead, with its own counts and baseline. A temporary table or a `set_config` would not reach the next
-part, and a check would see only one, so those are rejected.
+part, and a check would see only one, so those are rejected. A temporary table that only holds constants so far does not start a part.
 
 **The added column's default.** Exempting the column would lose a customer's write between the parts. Only the constant default in a new row passes, as `NULL` does.
 
