@@ -2,12 +2,8 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/branch/storage"
@@ -18,20 +14,9 @@ const (
 	// Disk usage is measured every second, but in at most a twentieth of the time.
 	minDiskCheckInterval = time.Second
 	diskCheckTimeFactor  = 20
-	// branchNiceness makes rehearsals yield the CPU to WAL replay.
-	branchNiceness = 5
 	// maxLeaseExtension equals the longest wait of the other servers before they take over a rehearsal.
 	maxLeaseExtension = 5 * time.Minute
 )
-
-// lowerPriority applies to the postmaster pid, and so to each session that it starts.
-func (h *host) lowerPriority(pid int) {
-	if err := errors.Join(
-		unix.Setpriority(unix.PRIO_PROCESS, pid, branchNiceness),
-		os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0)); err != nil {
-		h.logger.Debug("cannot lower a branch's priority", "error", err)
-	}
-}
 
 // enforceLimits drops the branches that must not continue, until ctx ends.
 func (h *host) enforceLimits(ctx context.Context) {
@@ -45,6 +30,7 @@ func (h *host) enforceLimits(ctx context.Context) {
 				h.branches.drop(current.id, cause, reason)
 			}
 		}
+		h.demoteBusyProcesses()
 		if startedAt := time.Now(); startedAt.After(diskCheckDueAt) {
 			h.enforceDiskLimits()
 			diskCheckDueAt = startedAt.Add(max(minDiskCheckInterval, diskCheckTimeFactor*time.Since(startedAt)))

@@ -54,6 +54,7 @@ type waiter struct {
 	principal   string
 	requirement replica.Requirement
 	rollsBack   bool
+	queuedAt    time.Time
 	// result receives one value when the waiter is removed from the queue.
 	result chan assignment
 }
@@ -97,7 +98,7 @@ func (p *serverPool) notify() {
 
 // acquire returns a server that meets requirement. The caller passes it to recycle or discard.
 func (p *serverPool) acquire(ctx context.Context, principal string, requirement replica.Requirement, rollsBack bool) (*server, error) {
-	queued := &waiter{principal: principal, requirement: requirement, rollsBack: rollsBack, result: make(chan assignment, 1)}
+	queued := &waiter{principal: principal, requirement: requirement, rollsBack: rollsBack, queuedAt: time.Now(), result: make(chan assignment, 1)}
 	p.mutex.Lock()
 	p.waiters = insertWaiter(p.waiters, queued)
 	if p.canPrestart && requirement.AcceptsOldData() {
@@ -120,6 +121,16 @@ func (p *serverPool) acquire(ctx context.Context, principal string, requirement 
 	p.mutex.Unlock()
 	result := <-queued.result
 	return result.server, result.err
+}
+
+// getLongestWait returns the time for which the oldest request has been in the queue, or 0.
+func (p *serverPool) getLongestWait() (longest time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, queued := range p.waiters {
+		longest = max(longest, time.Since(queued.queuedAt))
+	}
+	return longest
 }
 
 // insertWaiter puts the nth request of a principal before the (n+1)th of any other.

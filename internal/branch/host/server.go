@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -102,6 +103,8 @@ type server struct {
 	loginTransactionID int64
 	// maxReuseLSN is 0 until the first branch.
 	maxReuseLSN wal.LSN
+	// hasDemotedProcess prevents reuse, because an ordinary user cannot raise a priority again. Any goroutine may use it.
+	hasDemotedProcess atomic.Bool
 
 	// sessionMutex guards the remaining fields, because a branch can be dropped during its task.
 	sessionMutex sync.Mutex
@@ -200,6 +203,9 @@ func (s *server) grantLogin(ctx context.Context, request hostapi.OpenRequest, pa
 // isReusable reports whether the server still has exactly the rows of its branch
 // point. The caller has closed the tunnels of its last branch.
 func (s *server) isReusable(ctx context.Context) bool {
+	if s.hasDemotedProcess.Load() {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, sessionExitTimeout)
 	defer cancel()
 	for {
