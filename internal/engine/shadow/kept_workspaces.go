@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/pgland/pgland/internal/base/panics"
 )
 
@@ -26,6 +28,8 @@ const (
 type keptWorkspaces struct {
 	truncateSQL string
 	deleteSQL   string
+	// hasRows is true from a locking round, which leaves its rows so that it ends sooner, until clearWorkspaces.
+	hasRows bool
 	// keyCount is the number of keys that were repaired since the last truncation.
 	keyCount int64
 }
@@ -79,8 +83,31 @@ func (j *job) limitWorkspaces(ctx context.Context, keyCount int64) error {
 // queueWorkerRepair calls queueWrites, which repairs keys in a worker's workspace, and empties that.
 func (b *stagingBatch) queueWorkerRepair(queueWrites func()) {
 	b.queueKeepingMarks(queueWrites)
-	if b.job.keptWorkspaces.deleteSQL != "" {
-		b.Queue(labelRowsSQL, clearingPosition)
-		b.Queue(b.job.keptWorkspaces.deleteSQL)
+	if !b.job.keptWorkspaces.hasRows {
+		b.job.keptWorkspaces.queueClearing(b.Batch)
 	}
+}
+
+func (k *keptWorkspaces) queueClearing(batch *pgx.Batch) {
+	if k.deleteSQL != "" {
+		batch.Queue(labelRowsSQL, clearingPosition)
+		batch.Queue(k.deleteSQL)
+	}
+}
+
+// clearWorkspaces precedes a worker's next use after a locking round.
+func (j *job) clearWorkspaces(ctx context.Context) error {
+	if !j.keptWorkspaces.hasRows {
+		return nil
+	}
+	for _, worker := range j.workers {
+		batch := &pgx.Batch{}
+		j.keptWorkspaces.queueClearing(batch)
+		err := worker.GetConnection().SendBatch(ctx, batch).Close()
+		if err != nil {
+			return err
+		}
+	}
+	j.keptWorkspaces.hasRows = false
+	return nil
 }

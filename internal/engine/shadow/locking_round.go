@@ -31,9 +31,17 @@ const (
 	maxPartDuration = 18 * time.Millisecond
 	// maxForcedRoundFailures lets a test that forces locking rounds land on a machine that is too slow for them.
 	maxForcedRoundFailures = 12
-	// isDrainedSQL is true if the process $2 waits for a table, and no other writes or locks rows of one of the tables $1.
-	isDrainedSQL = `SELECT bool_or(pid = $2 AND NOT granted) AND NOT bool_or(pid <> $2 AND relation = ANY ($1) AND mode IN ('RowShareLock', 'RowExclusiveLock') AND granted)
-		FROM pg_locks WHERE locktype = 'relation'`
+	// listWritersSQL returns the IDs of the transactions that write or lock rows of the tables $1, apart from that of
+	// the process $2. Its first column is true if that process waits for a table, and each of those transactions has an ID.
+	listWritersSQL = `SELECT (bool_or(is_queued AND pid = $2) AND bool_and(NOT is_writer OR transaction_id IS NOT NULL)) IS TRUE,
+		  array_agg(transaction_id) FILTER (WHERE is_writer)
+		FROM (SELECT pid, bool_or(NOT granted AND locktype = 'relation') AS is_queued,
+		    bool_or(granted AND mode IN ('RowShareLock', 'RowExclusiveLock') AND relation = ANY ($1) AND pid <> $2) IS TRUE AS is_writer,
+		    min(transactionid::text::bigint) FILTER (WHERE granted) AS transaction_id
+		  FROM pg_locks WHERE locktype = 'transactionid' OR relation = ANY ($1) GROUP BY pid) sessions`
+	// isAnyOpenSQL is true if one of the transactions $1 has not ended. Reading the lock table again would delay their commits.
+	isAnyOpenSQL = `SELECT EXISTS (SELECT FROM pg_current_snapshot() taken, unnest($1::bigint[]::text[]::xid[]) id
+		WHERE age(id) <= age(pg_snapshot_xmax(taken)::xid) OR id IN (SELECT pg_snapshot_xip(taken)::xid))`
 )
 
 // roundTimes predicts whether a locking round shortens the fence.
@@ -74,7 +82,11 @@ func (j *job) prepareDividedRounds(ctx context.Context) error {
 	if err != nil || !j.roundTimes.isTooSlowUndivided {
 		return err
 	}
-	return j.tunePartSize(ctx)
+	// This prepares the statements of waitForWriters.
+	batch := &pgx.Batch{}
+	batch.Queue(listWritersSQL, nil, nil)
+	batch.Queue(isAnyOpenSQL, nil)
+	return cmp.Or(j.control.SendBatch(ctx, batch).Close(), j.tunePartSize(ctx))
 }
 
 // timeUndividedRound follows catchUp. It times one session's repair of as many keys as the fence would get.
@@ -115,6 +127,9 @@ func (s *swap) lockDuringRound(ctx context.Context, batch *pgx.Batch, sendBatch 
 
 // reserveWorkers returns the workers of a locking round, which hold the tables. It returns none if one could not lock them.
 func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
+	if j.clearWorkspaces(ctx) != nil {
+		return nil
+	}
 	var names []string
 	for _, t := range j.listLockedTables() {
 		names = append(names, "ONLY "+t.QualifiedName)
@@ -167,6 +182,7 @@ func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session
 			delete(current.keys, unit)
 		}
 	}
+	s.keptWorkspaces.hasRows = true
 	err = s.repairInParts(ctx, current, workers)
 	if err == nil {
 		s.hotVersions = hotVersions
@@ -177,11 +193,16 @@ func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session
 	return err
 }
 
+// waitForWriters returns when the fence has queued, and the writers that it found there have ended, or after maxDrainWait.
 func (s *swap) waitForWriters(ctx context.Context) (err error) {
 	deadline := time.Now().Add(maxDrainWait)
-	// A sleep would take longer than the query.
-	for isDrained := false; !isDrained && err == nil && time.Now().Before(deadline); {
-		err = s.control.QueryRow(ctx, isDrainedSQL, s.listLockedOIDs(), s.backendPID).Scan(&isDrained)
+	var transactionIDs []*int64
+	// A sleep would take longer than either query.
+	for isComplete := false; !isComplete && err == nil && time.Now().Before(deadline); {
+		err = s.control.QueryRow(ctx, listWritersSQL, s.listLockedOIDs(), s.backendPID).Scan(&isComplete, &transactionIDs)
+	}
+	for isAnyOpen := len(transactionIDs) > 0; isAnyOpen && err == nil && time.Now().Before(deadline); {
+		err = s.control.QueryRow(ctx, isAnyOpenSQL, transactionIDs).Scan(&isAnyOpen)
 	}
 	return err
 }

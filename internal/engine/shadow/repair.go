@@ -95,6 +95,10 @@ type round struct {
 
 // beginRound omits the own keys of transactions from endID on. It leaves the first worker's transaction open, unless it fails.
 func (j *job) beginRound(ctx context.Context, endID string) (*round, error) {
+	err := j.clearWorkspaces(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return j.listRound(ctx, j.beginBatch(), endID)
 }
 
