@@ -70,6 +70,20 @@ func (q *LockQueue) SendRequests() {
 	q.requests = nil
 }
 
+// Wait returns once the requests have ended.
+func (q *LockQueue) Wait() { q.running.Wait() }
+
+// ListPIDs returns the process IDs of the sessions of q.
+func (q *LockQueue) ListPIDs() []uint32 {
+	var pids []uint32
+	for _, session := range q.sessions {
+		if session != nil {
+			pids = append(pids, session.PgConn().PID())
+		}
+	}
+	return pids
+}
+
 // Close closes the sessions of q.
 func (q *LockQueue) Close() {
 	q.running.Wait()

@@ -37,6 +37,15 @@ func (g *Guard) Try(ctx context.Context, body func(context.Context) error) error
 	return g.restoreSavepoint(ctx, err)
 }
 
+// WaitForNextTry does the waiting with which the next call of Try would begin, so that the caller can work between the two.
+func (g *Guard) WaitForNextTry(ctx context.Context) error {
+	finish, err := g.waitBeforeTry(ctx)
+	if err == nil {
+		finish()
+	}
+	return err
+}
+
 func (g *Guard) waitBeforeTry(ctx context.Context) (finish func(), err error) {
 	if !g.needsBudget {
 		return func() {}, nil

@@ -3,6 +3,7 @@ package landing
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -30,6 +31,10 @@ type Staged interface {
 	PrepareTransaction(ctx context.Context, session *execution.Session, runFence FenceRunner) error
 	// PrepareFence does the transaction's work that blocks no customer.
 	PrepareFence(ctx context.Context, transaction *execution.Transaction) error
+	// CanRepeatFence is true if a fence that failed now could be followed by RenewFence and another, in the same transaction. It is false from QueueRepair on.
+	CanRepeatFence() bool
+	// RenewFence takes the place of PrepareFence after the rollback of such a fence to its savepoint.
+	RenewFence(ctx context.Context, transaction *execution.Transaction) error
 	// LockTables adds to batch the locks on the tables that will be swapped. It may call sendBatch, which executes and empties batch.
 	LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps. It may call sendBatch too.
@@ -82,17 +87,42 @@ func (a *attempt) runStaged(ctx context.Context) error {
 		a.isFenced = false
 		err = staged.PrepareTransaction(ctx, a.session.Session, a.runEarlyFence)
 		if err == nil {
-			err = a.runGuarded(ctx, execution.Options{RehearsedRows: a.request.AuthorRows}, func(ctx context.Context) error {
-				a.guard.SetActivity("repairing before the fence")
-				if err := staged.PrepareFence(ctx, a.transaction); err != nil {
-					return err
-				}
-				return a.executeFence(ctx)
-			})
+			err = a.runGuarded(ctx, execution.Options{RehearsedRows: a.request.AuthorRows}, a.runStagedFences)
 		}
 		contention, _ := errors.AsType[*ContentionError](err)
 		canRetry := contention != nil && (contention.Kind == ContentionLock || (contention.Kind == ContentionTimeout && a.isFenced))
 		if !canRetry || tryCount == maxStagedTries || a.session.GetConnection().IsClosed() {
+			return err
+		}
+	}
+}
+
+// runStagedFences repeats a fence that has not got its locks from a savepoint, which keeps the rows that the transaction has inserted.
+func (a *attempt) runStagedFences(ctx context.Context) error {
+	staged := a.request.Staged
+	a.guard.SetActivity("repairing before the fence")
+	startedAt := time.Now()
+	err := staged.PrepareFence(ctx, a.transaction)
+	if err != nil {
+		return err
+	}
+	if !staged.CanRepeatFence() || a.canObserveSavepoints() {
+		return a.executeFence(ctx)
+	}
+	// The open transaction slows frequently written rows, so the repetitions may take about as long as they save.
+	deadline := time.Now().Add(a.lander.retryPeriod + time.Since(startedAt))
+	for isFirst := true; ; isFirst = false {
+		err = a.guard.Try(ctx, a.executeFence)
+		failure, _ := errors.AsType[*fence.Error](err)
+		if failure == nil || !failure.CanRetry || !staged.CanRepeatFence() || (!isFirst && time.Now().After(deadline)) {
+			return err
+		}
+		if a.guard.WaitForNextTry(ctx) != nil {
+			return err
+		}
+		a.guard.SetActivity("repairing before the fence")
+		err = staged.RenewFence(ctx, a.transaction)
+		if err != nil {
 			return err
 		}
 	}

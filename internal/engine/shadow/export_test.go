@@ -7,6 +7,16 @@ func (s *Stager) DivideRounds() {
 		limits.rowsPerWorker = 1
 		limits.partGrowthKeys = 0.5
 		limits.forcesLockingRound = true
+		limits.ignoresWriters = true
+	}
+}
+
+// RequireDrainedTables follows DivideRounds. It makes a locking round cancel its fence if a writer stays open, as outside tests.
+func (s *Stager) RequireDrainedTables() {
+	divide := s.adjustLimits
+	s.adjustLimits = func(limits *sizeLimits) {
+		divide(limits)
+		limits.ignoresWriters = false
 	}
 }
 

@@ -38,6 +38,32 @@ func TestFenceRepairsOnlyTheHotRowsThatChangedAfterTheLockingRound(t *testing.T)
 	assert.Equal(t, "7 1", f.queryText(`SELECT balance || ' ' || points FROM accounts WHERE id = 1`))
 }
 
+func TestFenceIsRepeatedInItsTransactionIfAWriterStaysOpen(t *testing.T) {
+	f := newFixture(t, "")
+	f.stager.DivideRounds()
+	f.stager.RequireDrainedTables()
+	current := f.stage(f.submit(fewCreditsChange))
+	customer := pgtest.Connect(t, f.AppURL)
+	var transactionIDs []string
+	recordTransaction := func() {
+		transactionIDs = append(transactionIDs, f.queryText(`SELECT min(backend_xid::text) FROM pg_stat_activity JOIN pg_locks USING (pid)
+			WHERE datname = current_database() AND relation = 'pgland_shadow.gate_1'::regclass AND mode = 'RowExclusiveLock'`))
+	}
+	f.beforeSwap = func() {
+		recordTransaction()
+		pgtest.Execute(t, customer, `BEGIN; UPDATE accounts SET balance = 7 WHERE id IN (2, 4)`)
+		f.afterFence = func() {
+			pgtest.Execute(t, customer, `COMMIT`)
+			f.beforeSwap = recordTransaction
+		}
+	}
+	f.requireLanded(current)
+
+	require.Len(t, transactionIDs, 2)
+	assert.Equal(t, transactionIDs[0], transactionIDs[1])
+	assert.Equal(t, "1:100 2:7 3:100 4:7", f.queryText(`SELECT string_agg(account_id || ':' || amount, ' ' ORDER BY account_id) FROM ledger WHERE kind = 'credit'`))
+}
+
 func TestSumsFollowKeysWithSeveralAddends(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE holds (id int PRIMARY KEY, account_id int, amount numeric); CREATE INDEX ON holds (account_id)`)
 	f.stager.DivideRounds()

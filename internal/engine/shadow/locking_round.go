@@ -20,11 +20,16 @@ import (
 // then run a divided round, and their commits grant the lock.
 //
 // It is an ordinary round, which is valid whether or not the fence commits. The fence's lock_timeout
-// bounds the customers' wait, however slow a worker is.
+// bounds the customers' wait, however slow a worker is. If the writers end too late, the fence is cancelled at once.
 
 const (
-	// A locking round first waits for up to maxDrainWait for the transactions that are writing the tables.
-	maxDrainWait = 9 * time.Millisecond
+	// A locking round first waits for the transactions that are writing the tables. That and the round
+	// should take maxLockingDuration, about the lock_timeout of pgland_shadow.lock_tables. The wait lies within the next two limits.
+	maxLockingDuration = 24 * time.Millisecond
+	minDrainTimeout    = 7 * time.Millisecond
+	maxDrainTimeout    = 12 * time.Millisecond
+	// cancelRequestsSQL ends the lock requests of the processes $1.
+	cancelRequestsSQL = `SELECT pg_cancel_backend(pid) FROM unnest($1::integer[]) pid`
 	// A fence has a fair chance without a locking round if one session repairs the keys of a round in maxFencedRepair.
 	maxFencedRepair = 12 * time.Millisecond
 	// maxPartDuration is below the lock_timeout of pgland_shadow.lock_tables, which applies even if no customer waits.
@@ -48,6 +53,8 @@ const (
 type roundTimes struct {
 	// parts has the duration of each part of the last round. It is empty unless that was a divided one.
 	parts []time.Duration
+	// lastDuration is that of the last call of timeRound.
+	lastDuration time.Duration
 	// warmWorkerCount is the greatest number of parts since the workspaces were reset, which discards the workers' plans.
 	warmWorkerCount int
 	// isTooSlowUndivided is the result of timeUndividedRound.
@@ -86,6 +93,7 @@ func (j *job) prepareDividedRounds(ctx context.Context) error {
 	batch := &pgx.Batch{}
 	batch.Queue(listWritersSQL, nil, nil)
 	batch.Queue(isAnyOpenSQL, nil)
+	batch.Queue(cancelRequestsSQL, nil)
 	return cmp.Or(j.control.SendBatch(ctx, batch).Close(), j.tunePartSize(ctx))
 }
 
@@ -136,7 +144,7 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 	}
 	lockSQL := `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
 	workers := j.workers
-	if !j.limits.forcesLockingRound {
+	if !j.limits.forcesLockingRound && j.roundTimes.warmWorkerCount > 0 {
 		workers = workers[:min(j.roundTimes.warmWorkerCount, len(workers))]
 	}
 	var group panics.Group
@@ -163,8 +171,13 @@ func rollBackAll(ctx context.Context, workers []*execution.Session) {
 // runLockingRound ends the transactions of workers, a result of reserveWorkers. The fence repairs whatever it leaves.
 func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session) error {
 	defer rollBackAll(ctx, workers)
-	err := s.waitForWriters(ctx)
+	isDrained, err := s.waitForWriters(ctx)
 	if err != nil {
+		return err
+	}
+	// Such a fence would most probably fail, after customers have waited three times as long.
+	if !isDrained && !s.limits.ignoresWriters {
+		_, err = s.control.Exec(ctx, cancelRequestsSQL, append(s.lockQueue.ListPIDs(), s.backendPID))
 		return err
 	}
 	listing := s.beginUnverifiedBatch()
@@ -193,16 +206,18 @@ func (s *swap) runLockingRound(ctx context.Context, workers []*execution.Session
 	return err
 }
 
-// waitForWriters returns when the fence has queued, and the writers that it found there have ended, or after maxDrainWait.
-func (s *swap) waitForWriters(ctx context.Context) (err error) {
-	deadline := time.Now().Add(maxDrainWait)
+// waitForWriters returns true once the fence has queued, and the writers that it found there have ended. It returns false at its timeout.
+func (s *swap) waitForWriters(ctx context.Context) (isDrained bool, err error) {
+	deadline := time.Now().Add(min(max(maxLockingDuration-s.roundTimes.lastDuration, minDrainTimeout), maxDrainTimeout))
 	var transactionIDs []*int64
+	isComplete := false
 	// A sleep would take longer than either query.
-	for isComplete := false; !isComplete && err == nil && time.Now().Before(deadline); {
+	for !isComplete && err == nil && time.Now().Before(deadline) {
 		err = s.control.QueryRow(ctx, listWritersSQL, s.listLockedOIDs(), s.backendPID).Scan(&isComplete, &transactionIDs)
 	}
-	for isAnyOpen := len(transactionIDs) > 0; isAnyOpen && err == nil && time.Now().Before(deadline); {
+	isAnyOpen := len(transactionIDs) > 0
+	for isComplete && isAnyOpen && err == nil && time.Now().Before(deadline) {
 		err = s.control.QueryRow(ctx, isAnyOpenSQL, transactionIDs).Scan(&isAnyOpen)
 	}
-	return err
+	return isComplete && !isAnyOpen, err
 }

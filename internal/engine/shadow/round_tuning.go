@@ -34,6 +34,7 @@ func (j *job) timeRound(ctx context.Context) (elapsed time.Duration, keyCount in
 	startedAt := time.Now()
 	keyCount, err = j.repairRound(ctx, 0)
 	elapsed = time.Since(startedAt)
+	j.roundTimes.lastDuration = elapsed
 	if errors.Is(err, errPartFailed) || isConflict(err) {
 		return elapsed, keyCount, j.catchUp(ctx)
 	}

@@ -29,6 +29,8 @@ type sizeLimits struct {
 	minStoredConstantRows int64
 	// forcesLockingRound gives every swap without a mirror such a round, with an added worker.
 	forcesLockingRound bool
+	// ignoresWriters starts a locking round at its timeout although writers are open, so that the fence must repair their keys.
+	ignoresWriters bool
 }
 
 // getSizeLimits returns small limits if a test has forced them, so that small tables are treated as large ones.
@@ -56,5 +58,6 @@ func getSizeLimits() sizeLimits {
 		limits.maxDividedKeys = maxLoggedKeys
 	}
 	limits.forcesLockingRound = forced.DrawBoolean("locking round")
+	limits.ignoresWriters = forced.DrawBoolean("locking round beside writers")
 	return limits
 }

@@ -36,7 +36,7 @@ const (
 // swap is the landing.Staged of one job.
 type swap struct {
 	*job
-	// repair is the last repair of the current attempt.
+	// repair is the last repair of the current transaction, or nil before that.
 	repair *stagingBatch
 	// reusedCounts is by destination.
 	reusedCounts map[string]int64
@@ -48,6 +48,8 @@ type swap struct {
 	clearSQL string
 	// hasLockingRound is true if the current fence begins with one.
 	hasLockingRound bool
+	// reservedLockOrder is the job's lockOrder at the start of the current transaction.
+	reservedLockOrder lockOrder
 	// hotVersions is nil unless that round has completed.
 	hotVersions map[*script]*string
 }
@@ -217,14 +219,16 @@ func (s *swap) GetFencedSQL(step execution.Step) string { return s.fencedSQL[ste
 func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transaction) error {
 	s.reusedCounts = map[string]int64{}
 	s.hotVersions = nil
+	s.repair = nil
 	batch := &pgx.Batch{}
 	err := s.prepareTableLocks(ctx, batch, swapLockMode)
 	if err != nil {
 		return err
 	}
+	s.reservedLockOrder = s.lockOrder
 	batch.Queue(`SELECT pgland_shadow.begin_swap($1, $2)`, s.id, s.secret)
 	s.extendClock(ctx, batch)
-	err = s.writeEarly(ctx, batch, transaction)
+	err = s.writeEarly(ctx, batch, transaction, true)
 	if err == nil && s.roundTimes.isTooSlowUndivided && !s.mirror.isNeeded {
 		err = s.repairUntilShortRound(ctx, transaction)
 	}
@@ -241,13 +245,38 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	return transaction.Send(ctx, batch)
 }
 
+// CanRepeatFence requires that the transaction has locked no marker, and has not begun its last repair, which changes the tally.
+func (s *swap) CanRepeatFence() bool { return s.hasLockingRound && s.repair == nil }
+
+// RenewFence keeps the way to lock the tables, for which the transaction has reserved them.
+func (s *swap) RenewFence(ctx context.Context, transaction *execution.Transaction) error {
+	s.hotVersions = nil
+	s.lockOrder = s.reservedLockOrder
+	batch := &pgx.Batch{}
+	err := s.prepareTableLocks(ctx, batch, swapLockMode)
+	if err == nil {
+		err = s.waitForNewHolders(ctx)
+	}
+	if err == nil {
+		err = s.catchUp(ctx)
+	}
+	if err == nil {
+		err = s.writeEarly(ctx, batch, transaction, false)
+	}
+	if err != nil {
+		return err
+	}
+	return s.repairUntilShortRound(ctx, transaction)
+}
+
 // writeEarly sends batch with the effects and the inserts in place, and catches up. While that takes
 // long, it applies the changes that have accumulated meanwhile, which would otherwise be left to the fence.
-func (s *swap) writeEarly(ctx context.Context, batch *pgx.Batch, transaction *execution.Transaction) error {
+// Unless isFirst, the transaction has the rows already.
+func (s *swap) writeEarly(ctx context.Context, batch *pgx.Batch, transaction *execution.Transaction, isFirst bool) error {
 	for pass := 1; ; pass++ {
 		startedAt := time.Now()
-		s.queueEarlyInserts(batch, pass == 1)
-		hasWrites := s.queueEffects(batch, transaction, pass == 1) > 0 || s.writesInPlace
+		s.queueEarlyInserts(batch, isFirst && pass == 1)
+		hasWrites := s.queueEffects(batch, transaction, isFirst && pass == 1) > 0 || s.writesInPlace
 		transaction.QueueOwnWrites(batch)
 		err := transaction.Send(ctx, batch)
 		if err != nil {

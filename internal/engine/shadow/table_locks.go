@@ -110,6 +110,10 @@ func (j *job) queueTableLocks(batch *pgx.Batch, lockMode string, isRepairing boo
 	batch.Queue(lockSQL, j.id, j.secret, lockMode, j.getAwaitedRoot(), isRepairing).QueryRow(func(row pgx.Row) error {
 		err := row.Scan(nil)
 		j.lockOrder.recordOutcome(err == nil)
+		// A request that still waits for the transaction would count as a customer's.
+		if err != nil && isRepairing {
+			j.lockQueue.Wait()
+		}
 		return err
 	})
 }
