@@ -70,6 +70,9 @@ func prefersShadow(evidence *Shadow, load *Load, shadow, inPlace *Plan) bool {
 	switch {
 	case inPlace.Risk.Kind == RiskDuration:
 		return true
+	// The cost of such a copy to customers is out of proportion to the change.
+	case evidence.WrittenRowCount < minShadowRowCount && evidence.Duration > maxAlternativeDuration:
+		return false
 	case load.ReportedStrategy == model.StrategyShadow && shadow.Chance > 0.5 && inPlace.Chance < 0.5:
 		return true
 	case load.ReportedStrategy == model.StrategyOptimistic && !load.IsStaged && load.SpentDuration < 2*evidence.MinDuration && inPlace.ExpectedDuration <= maxAlternativeDuration:
