@@ -3,6 +3,7 @@ package recording_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -45,7 +46,7 @@ func TestValuesDerivedFromGeneratedOnesLand(t *testing.T) {
 				execute(t, connection, fmt.Sprintf(`DO $$ BEGIN UPDATE receipts SET signature = '%s' WHERE id = %s; END $$`, signature, id))
 			}
 			f.Exec(t, `INSERT INTO receipts (body) SELECT 'customer' FROM generate_series(1, 10)`)
-			b.land(b.omitRolledBackReads(0))
+			b.land(b.omitRolledBackReads(0, strings.Count(test.preparation, "DO ")))
 			for id, signature := range signatures {
 				assert.Equal(t, signature+signature, f.queryText(t,
 					`SELECT signature || encode(sha256(textsend(concat(id, token, body))), 'hex') FROM receipts WHERE id = `+id))

@@ -22,7 +22,7 @@ func TestProceduralCodeCommitsOnABranch(t *testing.T) {
 	f.Exec(t, `CREATE PROCEDURE insert_twice() LANGUAGE sql AS 'INSERT INTO batches VALUES (8), (8)'`)
 	f.run("a failed commit is no partial commit", func(t *testing.T, b *testBranch) {
 		require.Contains(t, b.runPsql(`CALL insert_twice(); INSERT INTO batches VALUES (9);`), "duplicate key")
-		b.land(b.omitRolledBackReads(1))
+		b.land(b.omitRolledBackReads(1, 1))
 	})
 	f.Exec(t, `CREATE PROCEDURE commit_batch() LANGUAGE plpgsql AS 'BEGIN INSERT INTO batches VALUES (10); COMMIT; END'`)
 	f.run("a stored procedure that commits is named", func(t *testing.T, b *testBranch) {

@@ -86,7 +86,7 @@ func TestRecordsLand(t *testing.T) {
 		assert.Contains(t, output, "101|rolled back")
 		assert.Contains(t, output, "app|app")
 		assert.Equal(t, "100", f.queryText(t, `SELECT balance FROM accounts WHERE id = 1`))
-		source := b.land(b.omitRolledBackReads(3))
+		source := b.land(b.omitRolledBackReads(3, 1))
 		assert.NotContains(t, source, "pg_catalog")
 		assert.Equal(t, "(1,105,) (2,100,) (3,102,) (4,100,) (5,99,) (6,101,)",
 			f.queryText(t, `SELECT string_agg(a::text, ' ' ORDER BY id) FROM accounts a WHERE id <= 7`))

@@ -44,15 +44,23 @@ func TestResponsesWithoutValuesAreNotOmitted(t *testing.T) {
 func TestOrderOfAViewOrAFunctionIsAsserted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.Exec(t, `CREATE VIEW ranking AS SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id; GRANT SELECT ON ranking TO PUBLIC;
+	f.Exec(t, `CREATE VIEW ranking AS SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id; 
+		CREATE VIEW outer_ranking AS TABLE ranking; CREATE VIEW balances AS SELECT id, balance FROM accounts WHERE id < 5; GRANT SELECT ON ranking, outer_ranking, balances TO PUBLIC;
 		CREATE FUNCTION list_ranking() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE ranking'`)
-	for _, query := range []string{`TABLE ranking;`, `SELECT list_ranking();`} {
+	for _, query := range []string{
+		`TABLE ranking;`, `TABLE outer_ranking;`, `SELECT list_ranking();`, `SELECT unnest(ARRAY(SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id));`,
+		`SELECT id FROM accounts WHERE id = 8 + (SELECT count(*) FROM accounts WHERE balance = 0) UNION ALL SELECT 9 - count(*) FROM accounts WHERE balance = 0;`,
+	} {
 		f.Exec(t, `UPDATE accounts SET balance = 100`)
 		f.run(query, func(_ *testing.T, b *testBranch) {
 			b.runPsql(query + laterWrite)
 			b.requireStaleRead(`UPDATE accounts SET balance = 0 WHERE id = 9`, "statement 1")
 		})
 	}
+	f.run("a view without an order", func(t *testing.T, b *testBranch) {
+		b.runPsql(`TABLE balances;` + laterWrite)
+		assert.NotContains(t, b.land(), "is_ordered")
+	})
 }
 
 func TestCommitThatOnlyTheLandingNeedsIsNotOmitted(t *testing.T) {
@@ -70,5 +78,10 @@ func TestCommitThatOnlyTheLandingNeedsIsNotOmitted(t *testing.T) {
 		refusal := b.runAfter(`DELETE FROM accounts WHERE id = 200`).Verdict.Refusal
 		require.NotNil(t, refusal)
 		assert.Contains(t, refusal.Message, "violates foreign key")
+	})
+	f.Exec(t, `CREATE TABLE cards (account_id int CONSTRAINT holds_account_id_fkey REFERENCES accounts DEFERRABLE)`)
+	f.run("a shared constraint name", func(_ *testing.T, b *testBranch) {
+		b.runPsql(laterWrite + laterWrite)
+		b.requireRemedy(1, "record all writes in one transaction")
 	})
 }

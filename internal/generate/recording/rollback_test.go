@@ -11,9 +11,9 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, besides
-// rolled-back procedural code, and returns their remedy.
-func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.DraftOptions) {
+// omitRolledBackReads requires that the record's problems are expectedCount reads after rolled-back writes, and
+// expectedCallCount rolled-back calls or DO blocks, and returns their remedy.
+func (b *testBranch) omitRolledBackReads(expectedCount, expectedCallCount int) (options model.DraftOptions) {
 	b.t.Helper()
 	readCount := 0
 	for _, problem := range b.getDraft(options).Problems {
@@ -25,6 +25,7 @@ func (b *testBranch) omitRolledBackReads(expectedCount int) (options model.Draft
 		options.Omit = append(options.Omit, problem.Statement)
 	}
 	require.Equal(b.t, expectedCount, readCount)
+	require.Len(b.t, options.Omit, expectedCount+expectedCallCount)
 	return options
 }
 
@@ -44,7 +45,7 @@ func TestRolledBackWrites(t *testing.T) {
 	} {
 		f.run(name+" after one is rejected", func(_ *testing.T, b *testBranch) {
 			b.runPsql(script + laterWrite)
-			b.propose(b.omitRolledBackReads(1))
+			b.propose(b.omitRolledBackReads(1, strings.Count(script, "DO ")))
 		})
 	}
 	for _, write := range []string{`INSERT INTO orders (account_id) VALUES (1) RETURNING id, label`, `UPDATE accounts SET note = 'a'`} {

@@ -33,7 +33,7 @@ DECLARE
 BEGIN
   SELECT coalesce(bool_or(oid >= first_user_oid), false) AS has_user_function,
          coalesce(bool_or(oid >= first_user_oid AND provolatile = 'v'), false) AS may_write,
-         coalesce(bool_or(oid >= first_user_oid AND proretset), false) AS has_user_set_function,
+         coalesce(bool_or(proretset), false) AS has_set_function,
          min(proname::text) FILTER (WHERE oid < first_user_oid AND provolatile = 'v') AS volatile_name
     INTO functions
     FROM pg_catalog.pg_proc WHERE proname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'functions')::name));
@@ -51,9 +51,15 @@ BEGIN
     'reads_data', functions.has_user_function OR EXISTS (
       SELECT FROM pg_catalog.pg_class
       WHERE oid >= first_user_oid AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))),
-    'has_stored_query', functions.has_user_set_function OR EXISTS (
-      SELECT FROM pg_catalog.pg_class
-      WHERE oid >= first_user_oid AND relkind = 'v' AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))),
+    'has_ordered_source', functions.has_set_function OR EXISTS (
+      WITH RECURSIVE views (oid) AS (
+        SELECT oid FROM pg_catalog.pg_class
+        WHERE oid >= first_user_oid AND relkind = 'v' AND relname = ANY (ARRAY(SELECT jsonb_array_elements_text(request->'relations')::name))
+        UNION
+        SELECT refobjid FROM views JOIN pg_catalog.pg_rewrite r ON ev_class = views.oid
+        JOIN pg_catalog.pg_depend ON classid = r.tableoid AND objid = r.oid AND refclassid = 'pg_catalog.pg_class'::regclass)
+      SELECT FROM views JOIN pg_catalog.pg_rewrite ON ev_class = views.oid
+      WHERE ev_action::text LIKE ANY (ARRAY['%:sortClause ({%', '%:setOperations {%', '%:funcretset true%'])),
     'isolation', current_setting('transaction_isolation'),
     'clock_microseconds', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
     'now', now()::text,

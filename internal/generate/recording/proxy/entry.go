@@ -33,11 +33,11 @@ type inspection struct {
 	// ReadsData is false for a query of only catalogs and built-in functions.
 	ReadsData        bool   `json:"reads_data"`
 	VolatileFunction string `json:"volatile_function"`
-	// HasStoredQuery is true if the statement names a view or a user's set-returning function, which can have an ORDER BY.
-	HasStoredQuery bool   `json:"has_stored_query"`
-	Isolation      string `json:"isolation"`
-	Now            string `json:"now"`
-	LocalNow       string `json:"local_now"`
+	// HasOrderedSource is true if the statement names a set-returning function, or a view with one, with ORDER BY or with a set operation.
+	HasOrderedSource bool   `json:"has_ordered_source"`
+	Isolation        string `json:"isolation"`
+	Now              string `json:"now"`
+	LocalNow         string `json:"local_now"`
 	// ClockMicroseconds is the value for record.Entry.StartedAt.
 	ClockMicroseconds int64 `json:"clock_microseconds"`
 	// Positions is set if the statement can write.
@@ -237,7 +237,7 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 		return fmt.Errorf("a binary value cannot be converted to text: %w", err)
 	}
 	if bound.description != nil {
-		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered || bound.Class == record.ClassRead && bound.inspection.HasStoredQuery}, bound.reservedKeys
+		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered || bound.Class == record.ClassRead && bound.inspection.HasOrderedSource}, bound.reservedKeys
 		entry.Result.IsVoid = !slices.ContainsFunc(bound.description.Fields, func(field pgproto3.FieldDescription) bool { return field.DataTypeOID != voidOID })
 		entry.SetRows(rows)
 		// Only --unasserted needs the rows of a large read, so they must not fill the record.

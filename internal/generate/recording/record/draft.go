@@ -67,6 +67,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
 		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
 		if entry.EndsTransaction && entry.Number < b.lastWriteNumber {
+			b.addProblem(entry, b.generated.schema.checkConstraintNames())
 			commitSQL = b.generated.schema.deferredCheckSQL + commitSQL + b.formatTemporaryTableAssertion(entry)
 		}
 		if commitSQL != "" {

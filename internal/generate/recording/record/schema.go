@@ -30,6 +30,8 @@ type Schema struct {
 	setReturningFunctions []string
 	// deferredCheckSQL checks the deferred constraints and restores their initial modes. It is empty if only triggers are deferrable.
 	deferredCheckSQL string
+	// ambiguousConstraint is a name that deferrable constraints with different initial modes share, or "".
+	ambiguousConstraint string
 	// hasCommitActions is true if stored code can create a temporary table with ON COMMIT.
 	hasCommitActions bool
 	// columnNames also covers views and partitions.
@@ -133,12 +135,13 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 	err = database.QueryRow(ctx, `
 		SELECT ARRAY(SELECT DISTINCT proname::text FROM pg_proc WHERE proretset),
 		       EXISTS (SELECT FROM pgland.list_stored_code() code WHERE lower(code) LIKE ALL ('{%temp%, %commit%}')),
+		       coalesce((SELECT conname::text FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname HAVING count(DISTINCT condeferred) = 2 ORDER BY 1 LIMIT 1), ''),
 		       CASE WHEN NOT coalesce(bool_or(contype <> 't'), false) THEN ''
 		            ELSE concat(E'SET CONSTRAINTS ALL IMMEDIATE;\n', 'SET CONSTRAINTS ' || CASE WHEN bool_and(condeferred) THEN 'ALL' ELSE
 		              string_agg(DISTINCT format('%I.%I', nspname, conname), ', ') FILTER (WHERE condeferred AND has_schema_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), n.oid, 'USAGE'))
 		            END || E' DEFERRED;\n') END
 		FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace WHERE condeferrable AND pgland.is_user_schema(nspname) AND NOT starts_with(conname, 'pgland_')`,
-		role).Scan(&schema.setReturningFunctions, &schema.hasCommitActions, &schema.deferredCheckSQL)
+		role).Scan(&schema.setReturningFunctions, &schema.hasCommitActions, &schema.ambiguousConstraint, &schema.deferredCheckSQL)
 	if err != nil {
 		return nil, fmt.Errorf("read the deferrable constraints: %w", err)
 	}
@@ -214,4 +217,12 @@ func (s *Schema) listInsertedColumns(insert *pg.InsertStmt) []*columnDefinition 
 		columns[index] = table.findColumn(target.GetResTarget().GetName())
 	}
 	return columns
+}
+
+// checkConstraintNames returns an error if SET CONSTRAINTS cannot restore the initial modes after a commit.
+func (s *Schema) checkConstraintNames() error {
+	if s.ambiguousConstraint == "" {
+		return nil
+	}
+	return fmt.Errorf("the file cannot repeat its commit, because only one of the constraints named %q is initially deferred; record all writes in one transaction", s.ambiguousConstraint)
 }

@@ -156,9 +156,9 @@ func (s *Statement) classify(root *pg.Node) {
 	}
 }
 
-// hasOrder reports whether query has ORDER BY, or passes on the rows of one subquery that has. visible has the outer WITH queries.
+// hasOrder reports whether query has ORDER BY or is a UNION ALL, or passes on the rows of one subquery that has. visible has the outer WITH queries.
 func hasOrder(query *pg.SelectStmt, visible []*pg.Node) bool {
-	if len(query.GetSortClause()) > 0 {
+	if len(query.GetSortClause()) > 0 || query.GetAll() {
 		return true
 	}
 	if len(query.GetFromClause()) != 1 || query.GroupClause != nil || query.DistinctClause != nil {
