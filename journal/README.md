@@ -37,6 +37,7 @@ Each file records one design decision: the problem, every option with its measur
 - [landing-latency](landing-latency.md): From `land` to the verdict
 - [landing-round-trips](landing-round-trips.md): The round trips of a small landing
 - [landing-policy](landing-policy.md): Requirements, holds and notifications
+- [large-deletes-and-joins](large-deletes-and-joins.md): Large deletes, joins and partitions
 - [literature](literature.md): What the literature contributes
 - [local-clusters](local-clusters.md): Running clusters on one machine
 - [lock-order](lock-order.md): What an application can observe of a plan
