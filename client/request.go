@@ -159,6 +159,9 @@ func (c *Client) exchangeMessages(ctx context.Context, server *url.URL, request 
 	defer httpResponse.Body.Close()
 
 	status := httpResponse.StatusCode
+	if status == http.StatusNotModified && request.header.Get("If-None-Match") != "" {
+		return nil, nil // The response keeps its zero value.
+	}
 	if status >= http.StatusOK && status < http.StatusMultipleChoices {
 		body, err := io.ReadAll(io.TeeReader(httpResponse.Body, progress))
 		if err != nil {

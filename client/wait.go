@@ -14,6 +14,10 @@ import (
 // It is short because a stopped server is noticed only after the poll has ended.
 const pollDuration = time.Second
 
+// Of fullPollPeriod polls of an unchanged proposal, all but one are conditional, which costs the primary far less.
+// The full one finds another record with the same version and state, which a failover can cause.
+const fullPollPeriod = 30
+
 // landWaitDuration is how long a landing request waits for the verdict. A slower landing reports its progress from then on.
 const landWaitDuration = 250 * time.Millisecond
 
@@ -92,26 +96,43 @@ func (c *Client) waitForLanding(ctx context.Context, proposal *model.Proposal, t
 }
 
 func (c *Client) waitUntil(ctx context.Context, proposal *model.Proposal, isDone func(*model.Proposal) bool, onProgress ProgressFunc) (*model.Proposal, error) {
-	for hasChanged := true; ; {
-		if hasChanged && onProgress != nil {
+	for unchangedCount := 0; ; {
+		if unchangedCount == 0 && onProgress != nil {
 			onProgress(proposal)
 		}
 		if isDone(proposal) {
 			return proposal, nil
 		}
-		next, err := c.callProposal(ctx, proposal.ID, request{
-			method: http.MethodGet,
-			query: url.Values{
-				"version": {strconv.FormatInt(proposal.Version, 10)},
-				"wait_ms": {strconv.FormatInt(pollDuration.Milliseconds(), 10)},
-			},
-			pollDuration: pollDuration,
-		})
+		next, err := c.pollProposal(ctx, proposal, unchangedCount%fullPollPeriod != 0)
 		if err != nil {
 			return nil, err
 		}
-		proposal, hasChanged = next, next.Version != proposal.Version || next.State != proposal.State
+		unchangedCount++
+		if next.Version != proposal.Version || next.State != proposal.State {
+			unchangedCount = 0
+		}
+		proposal = next
 	}
+}
+
+// pollProposal returns the record after one long poll. If isConditional, that can be known itself.
+func (c *Client) pollProposal(ctx context.Context, known *model.Proposal, isConditional bool) (*model.Proposal, error) {
+	poll := request{
+		method: http.MethodGet,
+		query: url.Values{
+			"version": {strconv.FormatInt(known.Version, 10)},
+			"wait_ms": {strconv.FormatInt(pollDuration.Milliseconds(), 10)},
+		},
+		pollDuration: pollDuration,
+	}
+	if isConditional {
+		poll.header = http.Header{"If-None-Match": {model.FormatProposalTag(known.Version, known.State)}}
+	}
+	next, err := c.callProposal(ctx, known.ID, poll)
+	if err == nil && isConditional && next.ID == "" {
+		return known, nil
+	}
+	return next, err
 }
 
 // markOutcomeUnknown marks the failure of a wait that follows an accepted request.

@@ -25,6 +25,12 @@ type getProposalInput struct {
 	ID               string `path:"id"`
 	Version          int64  `query:"version" doc:"The version that the caller has."`
 	WaitMilliseconds int64  `query:"wait_ms" minimum:"0" maximum:"30000" doc:"How long to wait for the version to differ. The current record is returned in either case."`
+	Tag              string `header:"If-None-Match" doc:"The caller's version and state in quotes, such as \"7-landing\". If both stay the same during the wait, the response can be 304 without a record."`
+}
+
+type getProposalOutput struct {
+	Status int
+	Body   *model.Proposal
 }
 
 func (i *getProposalInput) getWait() time.Duration {
@@ -52,7 +58,7 @@ func (a *API) addProposalOperations() {
 	addOperation(a, huma.Operation{
 		OperationID: "list-proposals", Method: http.MethodGet, Path: "/v1/proposals", Summary: "List proposals, newest first",
 	}, listProposals)
-	addOperation(a, huma.Operation{
+	addRawOperation(a, huma.Operation{
 		OperationID: "get-proposal", Method: http.MethodGet, Path: "/v1/proposals/{id}", Summary: "Get a proposal, or wait for it to change",
 	}, a.getProposal)
 	addOperation(a, huma.Operation{
@@ -89,27 +95,39 @@ func listProposals(ctx context.Context, current *call, input *listProposalsInput
 	return &page, nil
 }
 
-func (a *API) getProposal(ctx context.Context, current *call, input *getProposalInput) (*model.Proposal, error) {
-	found, err := a.waitForProposal(ctx, current, input)
-	if err == nil {
-		found.DataLines = proposal.ListDataLines(found.Source)
+func (a *API) getProposal(ctx context.Context, current *call, input *getProposalInput) (*getProposalOutput, error) {
+	stored, isUnchanged, err := a.waitForProposal(ctx, current, input)
+	if isUnchanged {
+		return &getProposalOutput{Status: http.StatusNotModified}, nil
 	}
-	return found, err
+	found, err := current.filterProposal(ctx, stored, err)
+	if err != nil {
+		return nil, err
+	}
+	found.DataLines = proposal.ListDataLines(found.Source)
+	return &getProposalOutput{Status: http.StatusOK, Body: found}, nil
 }
 
-func (a *API) waitForProposal(ctx context.Context, current *call, input *getProposalInput) (*model.Proposal, error) {
+// waitForProposal reads no record if input.Tag has matched for the whole wait.
+func (a *API) waitForProposal(ctx context.Context, current *call, input *getProposalInput) (stored model.Proposal, isUnchanged bool, err error) {
 	if input.getWait() == 0 {
-		stored, err := current.Store.GetProposal(ctx, input.ID)
-		return current.filterProposal(ctx, stored, err)
+		stored, err = current.Store.GetProposal(ctx, input.ID)
+		return stored, false, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(a.draining, cancel)()
-	changed, err := current.Store.WaitForChange(ctx, input.ID, input.Version, input.getWait())
+	deadline := time.Now().Add(input.getWait())
+	if input.Tag != "" {
+		isUnchanged, err = current.Store.WaitWhileTagMatches(ctx, input.ID, input.Tag, input.getWait())
+	}
+	if err == nil && !isUnchanged {
+		stored, err = current.Store.WaitForChange(ctx, input.ID, input.Version, time.Until(deadline))
+	}
 	if err != nil && a.draining.Err() != nil {
 		err = newShutdownProblem()
 	}
-	return current.filterProposal(ctx, changed, err)
+	return stored, isUnchanged, err
 }
 
 func cancelProposal(ctx context.Context, current *call, input *proposalInput) (*model.Proposal, error) {
