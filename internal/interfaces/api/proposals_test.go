@@ -29,7 +29,7 @@ func TestInvalidFilesGetAnErrorWithTheirLineAndChangeNothing(t *testing.T) {
 		"syntax":              {validSource + "UPDATE accounts SET;", model.ErrorInvalidFile, 3, "syntax error"},
 		"unknown directive":   {validSource + "-- pgland:chek a\nSELECT 1;", model.ErrorInvalidFile, 3, "chek"},
 		"unknown destination": {validSource + "-- pgland:effect sms\n" + effectQuery, model.ErrorInvalidFile, 4, `destination "sms"`},
-		"schema change":       {validSource + "DROP TABLE accounts;", model.ErrorInvalidFile, 3, "schema changes"},
+		"schema change":       {validSource + "DROP TABLE accounts;", model.ErrorInvalidFile, 3, "cannot remove data"},
 		"Latin-1":             {validSource + "UPDATE accounts SET note = 'caf\xe9';", model.ErrorInvalidFile, 3, "UTF-8"},
 		"empty":               {"", model.ErrorInvalidFile, 0, "statement"},
 		"one byte too large":  {validSource + strings.Repeat(" ", api.DefaultMaxFileBytes+1-len(validSource)), model.ErrorFileTooLarge, 0, "67108864 bytes"},
