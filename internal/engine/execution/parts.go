@@ -148,8 +148,8 @@ func (t *Transaction) findSlowestStatement() Step {
 	return slowest
 }
 
-// markQuery's counter, unlike the label, is out of the proposal's reach.
-const markQuery = `SELECT pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()),
+// markQuery's counter, unlike the label, is out of the proposal's reach. Its time is an integer, whose text no setting changes.
+const markQuery = `SELECT pg_catalog.int8(pg_catalog.float8mul(pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()), 1000000)),
 	pg_catalog.pg_stat_get_xact_tuples_inserted('pgland.captured_rows'::pg_catalog.regclass), pg_catalog.set_config('pgland.statement_index', $1, true)`
 
 // queueMark adds the time since the last mark to the step that getFinished
@@ -157,12 +157,12 @@ const markQuery = `SELECT pg_catalog.date_part('epoch', pg_catalog.clock_timesta
 // refuses the proposal if that step is a query and has written a row.
 func (t *Transaction) queueMark(batch *pgx.Batch, getFinished func() Step, nextStatementIndex int) {
 	batch.Queue(markQuery, strconv.Itoa(nextStatementIndex)).QueryRow(func(row pgx.Row) error {
-		var seconds float64
+		var microseconds int64
 		previousTime, previousWriteCount := t.markTime, t.markWriteCount
-		if err := row.Scan(&seconds, &t.markWriteCount, nil); err != nil {
+		if err := row.Scan(&microseconds, &t.markWriteCount, nil); err != nil {
 			return err
 		}
-		if t.markTime = time.UnixMicro(int64(seconds * 1e6)); getFinished == nil {
+		if t.markTime = time.UnixMicro(microseconds); getFinished == nil {
 			return nil
 		}
 		step := getFinished()

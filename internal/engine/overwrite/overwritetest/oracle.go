@@ -1,6 +1,6 @@
 package overwritetest
 
-// This file decides the guarantee of docs/guides/overwrite-rule.md from snapshots of a table. It shares no code with the rule.
+// This file decides the guarantee of docs/design/overwrite-rule.md from snapshots of a table. It shares no code with the rule.
 
 import (
 	"fmt"
