@@ -131,7 +131,18 @@ BEGIN
         RAISE 'too many transactions hold one table and wait for another' USING ERRCODE = 'lock_not_available';
       END IF;
       FOREACH root IN ARRAY roots LOOP
-        EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', root, lock_mode, CASE WHEN root <> awaited_root THEN 'NOWAIT' END);
+        -- The last holder releases its locks one by one, and the grant of awaited_root can take its CPU meanwhile.
+        FOR remaining_count IN REVERSE CASE WHEN root <> awaited_root THEN 2 ELSE 0 END .. 0 LOOP
+          BEGIN
+            EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', root, lock_mode, CASE WHEN root <> awaited_root THEN 'NOWAIT' END);
+            EXIT;
+          EXCEPTION WHEN lock_not_available THEN
+            IF remaining_count = 0 OR NOT is_repairing THEN
+              RAISE;
+            END IF;
+            PERFORM pg_sleep(0.001);
+          END;
+        END LOOP;
       END LOOP;
       EXIT;
     EXCEPTION WHEN lock_not_available OR deadlock_detected THEN

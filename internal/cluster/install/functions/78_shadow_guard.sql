@@ -238,6 +238,10 @@ DECLARE
   relation_oids oid[] := table_oids || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (table_oids));
   database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
 BEGIN
+  -- This is faster than the grouping, and a swap runs it under its locks.
+  IF NOT EXISTS (SELECT FROM pg_lock_status() WHERE mode = 'SIReadLock') THEN
+    RETURN NULL;
+  END IF;
   RETURN (
     SELECT format('%s has a predicate lock on %s', coalesce('the SERIALIZABLE transaction of process ' || pid, 'a prepared transaction'), relation::regclass)
     FROM (SELECT min(pid) AS pid, min(relation) FILTER (WHERE locktype IN ('page', 'tuple') AND mode = 'SIReadLock' AND relation = ANY (relation_oids)) AS relation
