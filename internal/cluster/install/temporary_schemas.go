@@ -15,11 +15,12 @@ import (
 // so an installation creates those schemas in advance. journal/temporary-schemas.md has the measurements.
 
 // createTemporarySchemasSQL omits the slots of other sessions, which could create their schemas at the same time. It
-// does nothing if CREATE SCHEMA would apply default privileges. The role with the OID 10 owns every temporary schema.
+// revokes the default privileges that CREATE SCHEMA applies. The role with the OID 10 owns every temporary schema.
 const createTemporarySchemasSQL = `DO $$
 DECLARE
   max_slot_count constant integer := 1000;
   schema_name text;
+  grantee_name text;
 BEGIN
   PERFORM set_config('allow_system_table_mods', 'on', true), set_config('event_triggers', 'off', true), set_config('lock_timeout', '10ms', true);
   FOR schema_name IN
@@ -27,9 +28,13 @@ BEGIN
       unnest('{pg_temp_, pg_toast_temp_}'::text[]) prefix
     WHERE to_regnamespace(prefix || slot) IS NULL
       AND slot NOT IN (SELECT id FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) <> pg_backend_pid())
-      AND NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclrole = 10 AND defaclobjtype = 'n')
   LOOP
     EXECUTE format('CREATE SCHEMA %I AUTHORIZATION %s', schema_name, 10::regrole);
+    FOR grantee_name IN
+      SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') FROM pg_namespace, aclexplode(nspacl) WHERE nspname = schema_name::name AND grantee <> nspowner
+    LOOP
+      EXECUTE format('REVOKE ALL ON SCHEMA %I FROM %s', schema_name, grantee_name);
+    END LOOP;
   END LOOP;
 END $$`
 
