@@ -57,7 +57,8 @@ type roundTimes struct {
 	lastDuration time.Duration
 	// warmWorkerCount is the greatest number of parts since the workspaces were reset, which discards the workers' plans.
 	warmWorkerCount int
-	// isTooSlowUndivided is the result of timeUndividedRound.
+	// undividedDuration and isTooSlowUndivided are the results of timeUndividedRound.
+	undividedDuration  time.Duration
 	isTooSlowUndivided bool
 	// failedRoundCount counts the fences that have failed during a locking round.
 	failedRoundCount int
@@ -68,7 +69,7 @@ type roundTimes struct {
 // needsLockingRound follows catchUp. Under a mirror, customers' transactions lock the copies.
 func (j *job) needsLockingRound() bool {
 	times := j.roundTimes
-	isFaster := times.isTooSlowUndivided && len(times.parts) > 0 && slices.Max(times.parts) < maxPartDuration
+	isFaster := times.isTooSlowUndivided && len(times.parts) > 0 && slices.Max(times.parts) < max(maxPartDuration, times.undividedDuration)
 	return !j.mirror.isNeeded && (j.limits.forcesLockingRound || isFaster)
 }
 
@@ -110,7 +111,8 @@ func (j *job) timeUndividedRound(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	err = j.repairUndivided(ctx, current)
-	j.roundTimes.isTooSlowUndivided = time.Since(startedAt) > maxFencedRepair || j.limits.forcesLockingRound
+	j.roundTimes.undividedDuration = time.Since(startedAt)
+	j.roundTimes.isTooSlowUndivided = j.roundTimes.undividedDuration > maxFencedRepair || j.limits.forcesLockingRound
 	if isConflict(err) {
 		return nil
 	}

@@ -21,7 +21,7 @@ const (
 	shortRoundDuration = 10 * time.Millisecond
 	// timedRoundCount is the number of rounds of which a job takes the median duration.
 	timedRoundCount = 5
-	// smallPartGrowthKeys replaces sizeLimits.partGrowthKeys if that shortens the rounds.
+	// smallPartGrowthKeys replaces sizeLimits.partGrowthKeys in tunePartSize.
 	smallPartGrowthKeys = 1
 	// A job opens up to lastRoundWorkerFactor times Config.WorkerCount sessions for those.
 	lastRoundWorkerFactor = 2
@@ -57,7 +57,7 @@ func (j *job) measureRounds(ctx context.Context) (time.Duration, int64, error) {
 	return durations[timedRoundCount/2], keyCounts[timedRoundCount/2], err
 }
 
-// tunePartSize chooses smaller parts, with more workers, if those shorten the rounds. It does so once for a job.
+// tunePartSize chooses smaller parts, with more workers, unless those clearly lengthen the rounds. It does so once for a job.
 func (j *job) tunePartSize(ctx context.Context) error {
 	if j.roundTimes.isTuned {
 		return nil
@@ -79,7 +79,8 @@ func (j *job) tunePartSize(ctx context.Context) error {
 	j.limits.partGrowthKeys = min(initialGrowthKeys, smallPartGrowthKeys)
 	j.addWorkers(ctx, min(j.limits.countParts(keyCount), lastRoundWorkerFactor*j.stager.Config.WorkerCount))
 	tunedDuration, _, err := j.measureRounds(ctx)
-	if err != nil || tunedDuration < initialDuration {
+	// Customers use no core during a locking round, so it gains more from further parts than these rounds do.
+	if err != nil || tunedDuration < initialDuration+initialDuration/4 {
 		return err
 	}
 	j.limits.partGrowthKeys = initialGrowthKeys
