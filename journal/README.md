@@ -41,6 +41,7 @@ Each file records one design decision: the problem, every option with its measur
 - [literature](literature.md): What the literature contributes
 - [local-clusters](local-clusters.md): Running clusters on one machine
 - [lock-order](lock-order.md): What an application can observe of a plan
+- [locking-round](locking-round.md): Fitting a live credit's last repair into a fence
 - [long-copies](long-copies.md): Copies of billions of rows
 - [loops](loops.md): Staging a loop by key
 - [majority-confirmation](majority-confirmation.md): Following the primary, and proving that a verdict is replicated

@@ -15,3 +15,9 @@ A session's first temporary table creates the schemas `pg_temp_N` and `pg_toast_
 | `pgland init` creates them in its own transaction. | Chosen. The database is then as it would be after a few dozen landings. |
 
 `CREATE SCHEMA` accepts those names with `allow_system_table_mods`. An application that creates the same schema at that moment would get a unique violation, so `init` omits the slots that are in use. The schemas are PostgreSQL's own kind, no dump has them, and `pgland uninstall` leaves them.
+
+## Result
+
+A probe session logged each time it had to plan an unrelated statement again. During the setup of a credit with eight workers it did so seven times, and once with the schemas. That one is the wrapper of `pg_export_snapshot`, which needs it. **The gain in customers' p99.9 was not measured.**
+
+My first version did nothing if the superuser had default privileges on schemas, which every development cluster has. Its test passed, and the benchmark's p99.9 in that phase stayed at 53 to 70 ms, and 82 to 92 ms for the hot row. Only the probe showed why. `init` now revokes those privileges.
