@@ -47,7 +47,7 @@ A fence that landed, in ms from its request: drained at 6, listed at 9 (313 keys
 
 The last change, and these two, were made after the last run:
 
-- In that run every job returned to 8 workers, because 16 did not shorten its ordinary rounds. Locking rounds with 14 to 16 parts had been 2 ms faster, so a job now keeps them unless its rounds get a quarter longer.
+- In that run every locking round had 8 parts, presumably because 16 did not shorten the ordinary rounds. Locking rounds with 14 to 16 parts had been 2 ms faster, so a job now keeps them unless its rounds get a quarter longer.
 - Two fences ran without a locking round because one part had been slow, and had 500 keys to repair alone. The round is now used whenever its parts are faster than one session.
 
 ## What remains

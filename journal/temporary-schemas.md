@@ -18,6 +18,6 @@ A session's first temporary table creates the schemas `pg_temp_N` and `pg_toast_
 
 ## Result
 
-A probe session logged each time it had to plan an unrelated statement again. During the setup of a credit with eight workers it did so seven times, and once with the schemas. That one is the wrapper of `pg_export_snapshot`, which needs it. **The gain in customers' p99.9 was not measured.**
+A probe session logged each time it had to plan an unrelated statement again. During a credit with eight workers it did so eight times, and once with the schemas. That one is the wrapper of `pg_export_snapshot`, which needs it. **The gain in customers' p99.9 was not measured.**
 
 My first version did nothing if the superuser had default privileges on schemas, which every development cluster has. Its test passed, and the benchmark's p99.9 in that phase stayed at 53 to 70 ms, and 82 to 92 ms for the hot row. Only the probe showed why. `init` now revokes those privileges.
