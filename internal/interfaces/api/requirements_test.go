@@ -57,6 +57,15 @@ func TestRequirementMatchesWhatTheLandingMayWrite(t *testing.T) {
 		assert.Equal(t, test.isMatched, proposal.State == model.StateRehearsed, "%+v", test)
 	}
 
+	f.setRequirement(t, approval.Requirement{Tables: []string{"ledger"}, MinRows: 10})
+	for alteredName, isMatched := range map[string]bool{"public.ledger": true, "public.accounts": false} {
+		migration := f.rehearse(t, client.Submission{Source: validSource}, model.Result{
+			Tables:  []model.TableResult{{Table: "public.renamed", Updated: 10}},
+			Objects: []model.ObjectChange{{Kind: model.ObjectSchemaStep, Name: alteredName}, {Kind: model.ObjectSchemaStep, Name: "public.renamed"}},
+		})
+		assert.Equal(t, isMatched, migration.NeedsApproval(), alteredName)
+	}
+
 	f.setRequirement(t, approval.Requirement{Tables: []string{"ledger"}})
 	f.Exec(t, `ALTER TABLE ledger RENAME TO entries`)
 	renamed := f.rehearse(t, client.Submission{Source: validSource}, model.Result{Tables: []model.TableResult{{Table: "public.entries", Deleted: 1}}})

@@ -90,6 +90,7 @@ BEGIN
 END $$;
 
 -- The requirements that match what the proposal's landing may write. With "drift max N", that is N rows per operation in any table.
+-- A migration can write a table under another name, so if it alters one of a requirement's tables, its writes to all that it alters count.
 CREATE OR REPLACE FUNCTION pgland.list_matching_requirements(proposal text) RETURNS SETOF pgland.approval_requirements
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
@@ -97,8 +98,10 @@ BEGIN
   WHERE p.id = proposal AND p.series_id IS NULL AND CASE
     WHEN '*' = ANY (r.tables) AND (r.min_rows = 0 OR p.drift_max_count > 0) THEN true
     WHEN p.drift_max_count > 0 THEN 3 * p.drift_max_count::numeric * cardinality(r.tables) >= r.min_rows
-    ELSE (SELECT sum(floor(count * (100 + p.drift_percent::numeric) / 100)) >= r.min_rows FROM pgland.list_rehearsed_counts(proposal)
-          WHERE kind <> 'effects' AND table_names && ARRAY[target, '*']) END;
+    ELSE (WITH counts AS (SELECT * FROM pgland.list_rehearsed_counts(proposal) WHERE kind <> 'effects')
+          SELECT sum(floor(count * (100 + p.drift_percent::numeric) / 100)) >= r.min_rows
+          FROM counts, (SELECT array_agg(target) FROM counts WHERE kind = 'schema_step') altered (names)
+          WHERE table_names && ARRAY[target, '*'] OR table_names && altered.names AND target = ANY (altered.names)) END;
 END $$;
 
 -- Returns the stored approvals that count. A token that was created after an approval does not revive it.
