@@ -26,7 +26,7 @@ The machine had 32 cores, and the standbys' WAL was in memory. 56,600 writes/s a
 **The guess was wrong.** Once the queue exists, PostgreSQL alone commits about 10,400 transactions/s, which is the 30,000 to 35,000 writes/s of every collapse. That is below the offered rate, so no pause of pgland ends it.
 The rate decayed from 15 to 25 s after the load's start. That is when autovacuum first visits `accounts`, but I did not show that it is the cause. The runs that measured PostgreSQL's capacity ended earlier.
 
-Only the checker's sampler lowered the rate in every step, by 10 to 12% against the mean of its neighbours. It calls `pg_blocking_pids` for each waiter while a landing is open. The watchdog's poll and the gate were within the noise.
+Only the checker's sampler lowered the rate in every step, by 11 to 12% against the mean of its neighbours. It calls `pg_blocking_pids` for each waiter while a landing is open. The watchdog's poll and the gate were within the noise.
 
 ## The controller
 

@@ -94,6 +94,28 @@ A burst's fences lock several busy rows, for which each armed the gate and polle
 The five runs are no exact control, because they had an older load and other parts before them. Still, a first attempt no longer arms the gate for that wait. A later one does, and that
 variant was not measured at this load. The rehearsals alone break P5 when they share the primary's machine, and no pace of fences can prevent that.
 
+## Why the three targets are missed
+
+This is the fastest kind of landing, at 1,000 writes/s on five cores with nothing to wait for. It took 26.6 ms.
+
+| Round trips, in order | Count | ms |
+| --- | --- | --- |
+| Majority, token and access | 3 | 1.7 |
+| The request, the notification of the leader, its claim and the plan | 2 | 5.5 |
+| The session's version, `BEGIN`, the watchdog's start, the setup | 4 | 3.5 |
+| The lease and the fence's first message, with 30 statements | 1 | 7.0 |
+| The server's verification, and the commit | 1 | 3.1 |
+| The confirmation and its flag | 2 | 2.9 |
+| The record and its tables | 2 | 2.9 |
+
+**12 ms.** Without the fence, the other 13 round trips take 16.5 ms, and none has more than 3.2. Reaching the target needs another protocol, in which the server that takes the request also lands it, in a session that has already begun.
+
+**3 ms.** In the burst's fences, the statements' medians sum to 7.1 ms. The proposal's own statements, check and effect have 2.0, `lock_rows` 1.6, and the bookkeeping calls 3.5, none above 0.65.
+A profile of the server found one avoidable cost between the two messages: it parsed every check and effect again, to compare table names. That now happens only if two tables share a written name, and took 0.27 ms of a fence of 6.8 ms in the profile of `BenchmarkAttempt/gated`.
+
+**2 s.** A burst has 48 fences of about 12 ms on the five busiest accounts. After the first 200 ms of fence time, `fence_share` allows 100 ms a second, so they need 3.8 s, and the first rehearsal precedes them. The target needs a share of about 0.4.
+I did not raise it, because a queue on those rows [does not drain](convoy.md) near the primary's capacity.
+
 ## Not built
 
 - **Preparing the next landing during the current one.** In the burst, an attempt waited for a mean of 79 ms and worked for 27. Overlapping the 4.6 ms of preparation would
@@ -101,7 +123,7 @@ variant was not measured at this load. The rehearsals alone break P5 when they s
 - **Reading the record during the confirmation**, and **claiming in the request's transaction.** Each would save 1 to 2 ms.
 - **Planning the polling query before the first lock.** It would save about 1 ms of a fence with several busy rows, but widen the window for deadlocks.
 
-The watchdogs, the clock guard, the node agent's rounds and the extra row locks were not measured alone.
+[convoy.md](convoy.md) has the cost of the watchdog's poll, the gate and the wait for customers' queue, each alone. The clock guard, the node agent's rounds and the extra row locks were not measured alone.
 
 ## Distant standbys and many partitions
 
