@@ -114,7 +114,7 @@ This is the fastest kind of landing, at 1,000 writes/s on five cores with nothin
 A profile of the server found one avoidable cost between the two messages: it parsed every check and effect again, to compare table names. That now happens only if two tables share a written name, and took 0.27 ms of a fence of 6.8 ms in the profile of `BenchmarkAttempt/gated`.
 
 **2 s.** A burst has 48 fences of about 12 ms on the five busiest accounts. After the first 200 ms of fence time, `fence_share` allows 100 ms a second, so they need 3.8 s, and the first rehearsal precedes them. The target needs a share of about 0.4.
-I did not raise it, because a queue on those rows [does not drain](convoy.md) near the primary's capacity.
+I did not raise it, because a lasting queue on those rows [does not drain](convoy.md) near the primary's capacity.
 
 ## Not built
 
