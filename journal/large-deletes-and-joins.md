@@ -39,7 +39,25 @@ In the failed run of 10 million rows, ordinary transactions stalled for 0.3 to 2
 [overload](overload.md), and each discarded the copy. Stalls of that length also ended by themselves with the triggers attached, and one of 2.5 s fell into the wait after their removal.
 Only ordinary transactions extend files, and the disk was shared, so I suspect writeback instead of the triggers. That was not reproduced, and the detector was not changed.
 
+A dedicated run of 2 million rows had no overload, but staging took 40 s and was slowed for customers eight times, while the host withheld 39 s of CPU time. Of a range's 39 ms, three sums took 11, the origins 7,
+the copy 7 and the fill 5. The run was cancelled at 45 s. One million rows landed locally at 1,000 writes/s.
+
 ## Partitions
+
+With 1 million rows in 100 partitions, a dedicated run failed all 44 fences in 45 s. Each took 4 to 7 ms for its locks and 7 ms for the repair, and was cancelled in `swap_tables`.
+Locally, that function spent 3 ms on its checks, 3 ms on the marker columns, and at least 13 ms on 600 rows of `pg_class`. A fifth of the last was the session's own plan invalidation, and the rest was flat.
+
+| Option | Result |
+| --- | --- |
+| Cheaper checks and marker columns | Estimated at 4 ms of 33. Not built. |
+| Checks before the lock, under `SHARE UPDATE EXCLUSIVE` | Rejected: a customer who upgrades a lock on a table for which the fence waits would get a deadlock error. |
+| Exchange first, and repair under the exchanged names | Rejected: every statement would need a second form, and the writes would meet the live table's triggers. |
+| Exchange first, and undo that for the partitions with keys | Rejected: one invalidation discards the plans for all partitions. |
+| **Exchange first, and let a worker repair while the fence waits for its lock** | Chosen, from 32 leaves on. The fence only requires that no log has an unseen entry. |
+
+A dedicated run then landed at its third fence, in which `swap_tables` took 6.2 ms. The first fence passed its lock timeout, and the second found an unseen entry. The host withheld 71 s of CPU time from that run.
+Its longest lock wait was between 42.5 and 51.3 ms, and customers' p99.9 rose to 120 ms, so it does not show that the limits hold. Locally, the worker's round took 16 to 33 ms against a lock timeout of 22 ms: none of six such fences
+committed. The threshold of 32 leaves is an estimate.
 
 Only the first range's partition got an early marker. The other 99 were marked one by one after the index builds, and the swap then waited 5 s for older snapshots.
 They are now marked in one statement before the builds.

@@ -47,7 +47,7 @@ var (
 		pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions
 		pgland.set_capture_level pgland.set_typed_capture pgland.set_deadlock_detection pgland.set_event_triggers pgland.set_plan_dumps pgland.set_tracing pgland.watch_untracked_state
 		pgland.redirect_sequences pgland.skip_trigger pgland_shadow.create_sequence_range pgland_shadow.verify_sequence_ranges
-		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.lock_tables
+		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.exchange_files_early pgland_shadow.lock_tables
 		pgland_shadow.reserve_tables pgland_shadow.rewrite_rows pgland_shadow.start_mirror pgland_shadow.swap_tables pgland_shadow.take_number pgland_shadow.verify_job
 		pgland_shadow.create_row_count_view pgland_shadow.finish_swap pgland_shadow.reject_mirrored_snapshots pgland_shadow.write_in_place`)
 

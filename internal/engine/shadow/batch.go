@@ -76,6 +76,8 @@ type stagingBatch struct {
 	// isPartial is true if the batch leaves logged keys unrepaired. The derived tables and the copies
 	// can then be older than its snapshot, so a failure that depends on them may be true of no state.
 	isPartial bool
+	// areMarksLocked is true if the landing's transaction has locked the marked rows, so that the batch cannot delete one.
+	areMarksLocked bool
 	// results are complete once the batch has been sent.
 	results []*batchResult
 	// loadedKeyCount is the number of keys that were read from the logs.

@@ -38,3 +38,8 @@ func (s *Stager) MakeCopiesLong(rowCount int, afterPass func()) {
 		limits.rowsPerWorker = 1
 	}
 }
+
+// ExchangeEarly makes each later job exchange its files before its first fence.
+func (s *Stager) ExchangeEarly() {
+	s.adjustLimits = func(limits *sizeLimits) { limits.minEarlyExchangeLeaves = 1 }
+}

@@ -170,6 +170,7 @@ func TestOnlyTheJobCanWriteItsTables(t *testing.T) {
 		f.AppURL: {
 			`DELETE FROM ` + copyName, `UPDATE ` + copyName + ` SET points = 9`, `DELETE FROM ` + logName, `SELECT pgland_shadow.drop_job(1)`,
 			`SELECT pgland_shadow.detach_job(1)`, `SELECT pgland_shadow.attach_job(1)`, `SELECT pgland_shadow.lock_tables(1, '', 'ACCESS EXCLUSIVE', NULL, false)`,
+			`SELECT pgland_shadow.exchange_files_early(1, '')`, `SELECT pgland_shadow.exchange_files(1)`,
 			`SELECT pgland_shadow.swap_tables(1, '', NULL, false)`, `SELECT pgland_shadow.start_mirror(1, '', '1s', NULL, false)`,
 			`SELECT pgland_shadow.create_mirror(1, '', '{}', '{}')`, `SELECT pgland_shadow.stop_mirror(1, '')`, `SELECT pgland_shadow.take_number(1)`,
 			`SELECT pgland_shadow.change_placeholders(1, '{}', '{}')`, `SELECT pgland_shadow.activate_markers(1)`, `SELECT pgland_shadow.begin_swap(1, '')`, `SELECT pgland_shadow.admit_write(1, 1, false)`, `SELECT setval('pgland_shadow.state_1', 1)`,

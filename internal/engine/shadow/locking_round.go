@@ -140,11 +140,6 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 	if j.clearWorkspaces(ctx) != nil {
 		return nil
 	}
-	var names []string
-	for _, t := range j.listLockedTables() {
-		names = append(names, "ONLY "+t.QualifiedName)
-	}
-	lockSQL := `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
 	workers := j.workers
 	if !j.limits.forcesLockingRound && j.roundTimes.warmWorkerCount > 0 {
 		workers = workers[:min(j.roundTimes.warmWorkerCount, len(workers))]
@@ -153,7 +148,7 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 	for _, worker := range workers {
 		group.Go(func() error {
 			batch := j.beginUnverifiedBatch()
-			batch.Queue(lockSQL)
+			batch.Queue(j.formatWorkerLock())
 			return batch.send(ctx, worker)
 		})
 	}
@@ -162,6 +157,15 @@ func (j *job) reserveWorkers(ctx context.Context) []*execution.Session {
 		return nil
 	}
 	return workers
+}
+
+// formatWorkerLock returns the statement with which a worker makes the fence wait for its round.
+func (j *job) formatWorkerLock() string {
+	var names []string
+	for _, t := range j.listLockedTables() {
+		names = append(names, "ONLY "+t.QualifiedName)
+	}
+	return `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE NOWAIT`
 }
 
 func rollBackAll(ctx context.Context, workers []*execution.Session) {

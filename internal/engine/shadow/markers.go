@@ -164,7 +164,7 @@ func (j *job) markRow(ctx context.Context, leafOID uint32, maxCount int) (isMark
 // queueKeepingMarks calls queueWrites, and then marks another row in each leaf whose marked row those writes have
 // deleted. Both commit together, so every snapshot sees a marker, and the barrier need not pass again.
 func (b *stagingBatch) queueKeepingMarks(queueWrites func()) {
-	if b.mode != modeStage {
+	if b.mode != modeStage || b.areMarksLocked {
 		queueWrites()
 		return
 	}
@@ -226,7 +226,9 @@ func (j *job) queueEmptyLeafCheck(batch *pgx.Batch) {
 	if len(j.markers.emptyLeafOIDs) == 0 {
 		return
 	}
-	batch.Queue(`SELECT FROM unnest($1::oid[]) leaf WHERE pg_catalog.pg_relation_size(leaf) > 0`, j.markers.emptyLeafOIDs).Exec(func(tag pgconn.CommandTag) error {
+	// After an early exchange, the renamed copy has the leaf's file.
+	batch.Queue(`SELECT FROM unnest($1::oid[]) leaf WHERE pg_catalog.pg_relation_size(leaf) > 0
+		OR pg_catalog.pg_relation_size(pg_catalog.to_regclass($2 || leaf::text)) > 0`, j.markers.emptyLeafOIDs, fmt.Sprintf("pgland_shadow.replaced_%d_", j.id)).Exec(func(tag pgconn.CommandTag) error {
 		if tag.RowsAffected() > 0 {
 			return newLockContention("a customer wrote the first row of a table that has no marker for old snapshots")
 		}

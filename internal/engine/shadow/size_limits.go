@@ -27,6 +27,8 @@ type sizeLimits struct {
 	maxFencedInserts int64
 	// minStoredConstantRows is the size from which a constant query is stored.
 	minStoredConstantRows int64
+	// minEarlyExchangeLeaves is the number of swapped leaves from which their files are exchanged before the fence.
+	minEarlyExchangeLeaves int
 	// forcesLockingRound gives every swap without a mirror such a round, with an added worker.
 	forcesLockingRound bool
 	// ignoresWriters starts a locking round at its timeout although writers are open, so that the fence must repair their keys.
@@ -41,7 +43,7 @@ func getSizeLimits() sizeLimits {
 			longCopyLimits: getLongCopyLimits(nil),
 			firstBatchRows: 2000, minBatchRows: 200, maxBatchRows: 20_000, rowsPerWorker: 20_000,
 			maxRoundKeys: 2000, maxDividedKeys: 8000, partGrowthKeys: 8, maxChunkKeys: 500,
-			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500, minStoredConstantRows: 500,
+			sliceTransactions: 250_000, fewKeys: 10, maxFencedInserts: 500, minStoredConstantRows: 500, minEarlyExchangeLeaves: 32,
 		}
 	}
 	rowCount := forced.BatchRowCount
@@ -58,6 +60,10 @@ func getSizeLimits() sizeLimits {
 		limits.maxDividedKeys = maxLoggedKeys
 	}
 	limits.forcesLockingRound = forced.DrawBoolean("locking round")
+	// A slow machine fails both kinds of fence, and together they would leave an attempt no ordinary one.
+	if limits.forcesLockingRound || !forced.DrawBoolean("early exchange") {
+		limits.minEarlyExchangeLeaves = maxSwappedLeaves + 1
+	}
 	limits.ignoresWriters = forced.DrawBoolean("locking round beside writers")
 	return limits
 }

@@ -50,6 +50,10 @@ type swap struct {
 	hasLockingRound bool
 	// reservedLockOrder is the job's lockOrder at the start of the current transaction.
 	reservedLockOrder lockOrder
+	// hasExchangedEarly is true if the current fence follows the exchange of the files.
+	hasExchangedEarly bool
+	// earlyExchangeCount is the number of such fences since the last ordinary one.
+	earlyExchangeCount int
 	// hotVersions is nil unless that round has completed.
 	hotVersions map[*script]*string
 }
@@ -117,6 +121,9 @@ func (s *swap) warmFence(ctx context.Context, session *execution.Session, loadsK
 		batch.queueLoggedKeys(futureSnapshot)
 	}
 	batch.queueRepair()
+	if s.canExchangeEarly() {
+		s.queueCompletenessCheck(batch, futureSnapshot)
+	}
 	batch.queueRowCounts(new(map[uint32]int64))
 	s.queueMarkerRemoval(batch.Batch, true)
 	batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, "", true)
@@ -235,9 +242,13 @@ func (s *swap) PrepareFence(ctx context.Context, transaction *execution.Transact
 	if err != nil {
 		return err
 	}
-	s.hasLockingRound = s.needsLockingRound()
+	s.chooseExchange()
+	s.hasLockingRound = !s.hasExchangedEarly && s.needsLockingRound()
 	if s.mirror.isNeeded || s.hasLockingRound {
 		return nil
+	}
+	if s.hasExchangedEarly {
+		return s.exchangeEarly(ctx, transaction)
 	}
 	// This locks the marked rows, so it follows the last round.
 	batch = &pgx.Batch{}
@@ -336,11 +347,14 @@ func (s *swap) queueEffects(batch *pgx.Batch, transaction *execution.Transaction
 
 func (s *swap) LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error {
 	// The start of a fence can wait, and other sessions must lock at the same time as this one.
-	if s.hasLockingRound || s.getAwaitedRoot() != nil {
+	if s.hasLockingRound || s.hasExchangedEarly || s.getAwaitedRoot() != nil {
 		err := sendBatch()
 		if err != nil {
 			return err
 		}
+	}
+	if s.hasExchangedEarly {
+		return s.lockAfterExchange(ctx, batch, sendBatch)
 	}
 	if s.hasLockingRound {
 		err := s.lockDuringRound(ctx, batch, sendBatch)
@@ -366,6 +380,12 @@ func (s *swap) QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFenced
 		s.repair.mode = modeFinal
 	}
 	s.repair.queueEntry()
+	if s.hasExchangedEarly {
+		s.queueCompletenessCheck(s.repair, s.repairedSnapshot)
+		s.repair.queueRowCounts(&s.rowDifferences)
+		s.repair.queueExit()
+		return nil
+	}
 	s.repair.queueLoggedKeys(s.repairedSnapshot)
 	// A round trip takes less time than the steps of one unit without keys.
 	if len(s.listRepairedScripts()) == 1 && s.hotVersions == nil {

@@ -60,12 +60,23 @@ BEGIN
   END IF;
 END $$;
 
+-- Is true once the caller's transaction has exchanged the files of job. verify_copies has rejected any other renaming of a copy.
+CREATE OR REPLACE FUNCTION pgland_shadow.has_exchanged_files(job bigint) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT starts_with(relname, 'replaced_') FROM pg_class
+          WHERE oid = (SELECT own_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' LIMIT 1)) IS TRUE;
+END $$;
+
 -- Describes a difference between the live tables and those that the job has staged, or returns NULL. The caller has locked them.
 CREATE OR REPLACE FUNCTION pgland_shadow.find_live_difference(job bigint) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_exchanged boolean := pgland_shadow.has_exchanged_files(job);
 BEGIN
   RETURN coalesce(
-    (SELECT format('table %s was truncated or rewritten', live_oid::regclass) FROM pgland_shadow.relations
-     WHERE job_id = job AND kind = 'log' AND pg_relation_filenode(live_oid) IS DISTINCT FROM live_filenode LIMIT 1),
+    -- After an exchange, the copy has the live file.
+    (SELECT format('table %s was truncated or rewritten', live_oid::regclass) FROM pgland_shadow.relations r
+     WHERE job_id = job AND kind = 'log' AND live_filenode IS DISTINCT FROM pg_relation_filenode(coalesce(
+       (SELECT own_oid FROM pgland_shadow.relations WHERE is_exchanged AND job_id = job AND kind = 'table' AND live_oid = r.live_oid), live_oid)) LIMIT 1),
     (SELECT format('the partitions of table %s changed', live_oid::regclass) FROM pgland_shadow.relations
      WHERE job_id = job AND kind = 'partitions' AND (pgland_shadow.describe_partitions(live_oid)).definition <> definition LIMIT 1),
     (SELECT format('the trigger that logs the writes to table %s was dropped or disabled', live_oid::regclass) FROM pgland_shadow.relations

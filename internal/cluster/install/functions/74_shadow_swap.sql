@@ -196,8 +196,46 @@ BEGIN
   PERFORM pg_logical_emit_message(true, 'pgland.keyless', live_oid::text) FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
 END $$;
 
--- Exchanges the files of each live table and index with those of its copy. Every
--- object keeps its OID, so whatever refers to it is unaffected. The caller has
+-- Exchanges the files of each live table and index with those of its copy. Every object keeps
+-- its OID, so whatever refers to it is unaffected. If job is NULL, it only plans its statements.
+CREATE OR REPLACE FUNCTION pgland_shadow.exchange_files(job bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  exchanged_count bigint;
+BEGIN
+  PERFORM pgland_shadow.activate_markers(job);
+  -- The new name of the copy makes a pg_dump with an older snapshot fail to lock it.
+  UPDATE pg_class c
+    SET (relfilenode, reltablespace, reltoastrelid, relfrozenxid, relminmxid, relpages, reltuples, relallvisible) =
+          (other.relfilenode, other.reltablespace, other.reltoastrelid, other.relfrozenxid, other.relminmxid,
+           other.relpages, other.reltuples, other.relallvisible),
+        relnatts = greatest(c.relnatts, other.relnatts),
+        relname = CASE WHEN c.oid = r.own_oid AND r.kind = 'table' THEN format('replaced_%s_%s', job, r.live_oid)::name ELSE c.relname END
+    FROM pgland_shadow.relations r, LATERAL (VALUES (r.live_oid, r.own_oid), (r.own_oid, r.live_oid)) pair (own, other), pg_class other
+    WHERE r.job_id = job AND r.kind IN ('table', 'index') AND c.oid = pair.own AND other.oid = pair.other;
+  GET DIAGNOSTICS exchanged_count = ROW_COUNT;
+  IF exchanged_count <> (SELECT 2 * count(*) FROM pgland_shadow.relations WHERE job_id = job AND kind IN ('table', 'index')) THEN
+    RAISE 'a table or an index was dropped or replaced' USING ERRCODE = 'PL004';
+  END IF;
+END $$;
+
+-- Follows begin_swap, whose duplicate row fails a commit without swap_tables, and precedes lock_tables. See early_exchange.go.
+-- The row locks keep another transaction from replacing a live file until this one ends.
+CREATE OR REPLACE FUNCTION pgland_shadow.exchange_files_early(job bigint, secret text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET lock_timeout = '5ms' AS $$
+DECLARE
+  has_begun boolean;
+BEGIN
+  PERFORM pgland_shadow.require_secret(job, secret);
+  EXECUTE format('SELECT count(*) > 1 FROM pgland_shadow.gate_%s', job) INTO has_begun;
+  IF NOT has_begun OR pgland_shadow.has_exchanged_files(job) THEN
+    RAISE 'exchange_files_early must follow begin_swap, and precede any other exchange';
+  END IF;
+  PERFORM FROM pg_class WHERE oid = ANY (ARRAY(SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind IN ('table', 'index'))) FOR NO KEY UPDATE;
+  PERFORM pgland_shadow.exchange_files(job);
+END $$;
+
+-- Completes a swap, and exchanges the files unless exchange_files_early has. The caller has
 -- called begin_swap and lock_tables, repaired the copies and inserted the verdict. A dry run
 -- executes the same statements for no row, which plans them.
 CREATE OR REPLACE FUNCTION pgland_shadow.swap_tables(job bigint, secret text, staged_at timestamptz, is_dry_run boolean)
@@ -208,7 +246,6 @@ DECLARE
   log regclass;
   problem text;
   has_begun boolean;
-  exchanged_count bigint;
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret), pgland_shadow.verify_job(job, secret);
   FOR log IN SELECT DISTINCT own_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'log' LOOP
@@ -221,24 +258,11 @@ BEGIN
     RAISE '%', problem USING ERRCODE = 'PL004';
   END IF;
 
-  PERFORM pgland_shadow.activate_markers(swapped_job);
+  PERFORM pgland_shadow.exchange_files(swapped_job) WHERE NOT pgland_shadow.has_exchanged_files(job);
   -- This name activates the guard. A customer's DROP TYPE can remove a copy, but not this index.
   UPDATE pg_class SET relname = format('swapped_%s', job) WHERE oid = (SELECT indexrelid FROM pg_index WHERE indrelid = to_regclass('pgland_shadow.gate_' || swapped_job));
   IF NOT FOUND AND NOT is_dry_run THEN
     RAISE 'the index of the gate was dropped' USING ERRCODE = 'PL004';
-  END IF;
-  -- The new name of the copy makes a pg_dump with an older snapshot fail to lock it.
-  UPDATE pg_class c
-    SET (relfilenode, reltablespace, reltoastrelid, relfrozenxid, relminmxid, relpages, reltuples, relallvisible) =
-          (other.relfilenode, other.reltablespace, other.reltoastrelid, other.relfrozenxid, other.relminmxid,
-           other.relpages, other.reltuples, other.relallvisible),
-        relnatts = greatest(c.relnatts, other.relnatts),
-        relname = CASE WHEN c.oid = r.own_oid AND r.kind = 'table' THEN format('replaced_%s_%s', job, r.live_oid)::name ELSE c.relname END
-    FROM pgland_shadow.relations r, LATERAL (VALUES (r.live_oid, r.own_oid), (r.own_oid, r.live_oid)) pair (own, other), pg_class other
-    WHERE r.job_id = swapped_job AND r.kind IN ('table', 'index') AND c.oid = pair.own AND other.oid = pair.other;
-  GET DIAGNOSTICS exchanged_count = ROW_COUNT;
-  IF exchanged_count <> (SELECT 2 * count(*) FROM pgland_shadow.relations WHERE job_id = swapped_job AND kind IN ('table', 'index')) THEN
-    RAISE 'a table or an index was dropped or replaced' USING ERRCODE = 'PL004';
   END IF;
   WITH swapped AS (UPDATE pgland_shadow.jobs SET transaction_id = pg_current_xact_id() WHERE id = swapped_job RETURNING proposal_id)
   UPDATE pgland.verdicts v SET executed_at = coalesce(staged_at, executed_at) FROM swapped WHERE v.proposal_id = swapped.proposal_id;
