@@ -3,6 +3,7 @@ package undo_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -155,12 +156,16 @@ func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 		}
 		t.Log(source, customerScript, file.Source)
 		_, failingKeys, refusal := f.commit(t, file.Source)
-		if refusal != nil && strings.Contains(source, "DELETE FROM accounts") {
-			// The counter of an account that was inserted again is the proposal's own value.
-			for _, key := range failingKeys {
-				if getOrderCount(current[key]) != getOrderCount(landed[key]) && strings.Contains(source, "INSERT INTO accounts") {
-					conflicts = append(conflicts, key)
-				}
+		for _, write := range writes {
+			rows, err := write.Parse()
+			require.NoError(t, err)
+			if rows.Before != nil || write.Table.Name != "public.accounts" {
+				continue
+			}
+			// The counter of an account that was inserted again can be the proposal's own value.
+			key := "public.accounts id=" + *rows.After["id"]
+			if slices.Contains(failingKeys, key) && getOrderCount(current[key]) != getOrderCount(landed[key]) {
+				conflicts = append(conflicts, key)
 			}
 		}
 		if len(conflicts) == 0 && expected.satisfiesConstraints() {

@@ -59,6 +59,10 @@ func TestUndoLeavesTheValuesOfTriggersToThem(t *testing.T) {
 		"the same after the proposal updated it": buildBidCase(`INSERT`, addSummary,
 			undoCase{change: `UPDATE summaries SET amount = 7`, query: `SELECT count(*)::text FROM summaries`, expected: "0"}),
 		"the same after a later write": buildBidCase(`INSERT`, addSummary, undoCase{later: `UPDATE summaries SET amount = 7`, expected: "has changed since a trigger inserted it"}),
+		"a later row that a trigger of the undo deletes": buildBidCase(`DELETE`, `DELETE FROM summaries WHERE id = 2`, undoCase{
+			change: `INSERT INTO summaries VALUES (1, 0)`, later: `INSERT INTO summaries VALUES (2, 0)`,
+			expected: "row id=2 of table public.summaries is deleted by a trigger or a cascade of the undo",
+		}),
 		"an update of a row that stays": buildBidCase(`INSERT`, `INSERT INTO summaries VALUES (1, 5)`,
 			undoCase{change: `UPDATE summaries SET amount = 7`, acceptLines: "-- pgland:accept public.summaries", query: `SELECT amount::text FROM summaries`, expected: "5"}),
 	})
