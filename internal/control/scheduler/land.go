@@ -174,7 +174,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		if sqlstate.GetCode(err) == sqlstate.Held {
 			return j.Store.RecheckLanding(ctx, j.ProposalID, current.plan.Strategy, j.Config.RehearsedTimeout.Duration())
 		}
-		hasWaited, waitError := j.waitForObstacle(ctx, current, err)
+		hasWaited, waitError := j.waitForBlocker(ctx, current, err)
 		if waitError != nil {
 			return waitError
 		} else if hasWaited {
@@ -208,8 +208,8 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 	}
 }
 
-// waitForObstacle handles the causes of attemptError that do not count as contention, and reports whether it has one.
-func (j *landingJob) waitForObstacle(ctx context.Context, current *workspaces, attemptError error) (hasWaited bool, err error) {
+// waitForBlocker handles the causes of attemptError that do not count as contention, and reports whether it has one.
+func (j *landingJob) waitForBlocker(ctx context.Context, current *workspaces, attemptError error) (hasWaited bool, err error) {
 	switch {
 	case errors.Is(attemptError, primaryload.ErrReplicationLag):
 		return true, nil // waitForTurn waits, and reports the cause.

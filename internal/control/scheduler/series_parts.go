@@ -17,7 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/series"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
@@ -83,11 +83,11 @@ func offerSeries(refusal *model.Refusal, predicted *model.Plan) {
 		return
 	}
 	if predicted == nil || predicted.BatchTable == "" {
-		refusal.Hint = strings.Replace(refusal.Hint, obstacle.UseRanges, "If it need not be atomic, submit it as several proposals, each for fewer rows.", 1)
+		refusal.Hint = strings.Replace(refusal.Hint, unsupported.UseRanges, "If it need not be atomic, submit it as several proposals, each for fewer rows.", 1)
 		return
 	}
 	offer := "If the change need not be atomic, add `-- pgland:batch " + predicted.BatchTable + "` to land it as a series of small parts."
-	refusal.Hint = strings.TrimSpace(strings.TrimSpace(strings.Replace(refusal.Hint, obstacle.UseRanges, "", 1)) + " " + offer)
+	refusal.Hint = strings.TrimSpace(strings.TrimSpace(strings.Replace(refusal.Hint, unsupported.UseRanges, "", 1)) + " " + offer)
 }
 
 // seriesRehearsal is what the landings of parts need from the rehearsal that was approved.

@@ -124,7 +124,7 @@ func listCandidates(rehearsed *rehearsal.Rehearsal, limits fence.Limits) []int {
 	durations := rehearsed.Evidence.Durations
 	indexes := listIndexes(len(durations))
 	if rehearsed.Result.CountWrites() > maxDividedWrites {
-		fitsShadow := rehearsed.Evidence.Shadow != nil && rehearsed.Evidence.Shadow.Obstacle == nil
+		fitsShadow := rehearsed.Evidence.Shadow != nil && rehearsed.Evidence.Shadow.Restriction == nil
 		indexes = slices.DeleteFunc(indexes[len(rehearsed.Program.File.Statements):], func(index int) bool { return fitsShadow || durations[index] <= limits.GetStepBudget() })
 	}
 	if len(durations) > maxAnalyzedSteps {

@@ -126,7 +126,7 @@ func TestCheckAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testing.T
 			f := newFixture(t, `CREATE TABLE jobs (id int PRIMARY KEY, command text); INSERT INTO jobs VALUES (1, 'SELECT');
 				RESET ROLE; DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = UTC', current_database()); END $$`)
 			request := f.prepare(source, 1)
-			require.True(t, request.Evidence.Rewrites[1].HasView, request.Evidence.Rewrites[1].Obstacle)
+			require.True(t, request.Evidence.Rewrites[1].HasView, request.Evidence.Rewrites[1].Restriction)
 			f.write(`UPDATE jobs SET command = '` + command + `'`)
 			if expected != "" {
 				requireRefusal(t, f.landWithin(request, 5), expected)

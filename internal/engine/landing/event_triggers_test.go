@@ -33,7 +33,7 @@ func TestUpdateQueueFiresNoEventTrigger(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for isQueued := false; !isQueued; {
 		request := f.prepare(formatLoop(`UPDATE accounts SET balance = balance + 1 WHERE id = n;`), 0)
-		require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueObstacle)
+		require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueRestriction)
 		var err error
 		_, isQueued, err = f.landInBestForm(request, random)
 		require.NoError(t, err)

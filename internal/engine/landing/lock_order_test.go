@@ -82,9 +82,9 @@ func TestCodeThatReadsTheClockUnderALockGetsNoQueue(t *testing.T) {
 		`INSERT INTO timed_events (account_id) SELECT account_id FROM fees`: false,
 	} {
 		evidence := f.prepare(source, 0).Evidence
-		assert.Equal(t, isQueued, evidence.Queued != nil, "%s: %s", source, evidence.QueueObstacle)
+		assert.Equal(t, isQueued, evidence.Queued != nil, "%s: %s", source, evidence.QueueRestriction)
 		if !isQueued {
-			assert.Contains(t, evidence.QueueObstacle, "generates identifiers", source)
+			assert.Contains(t, evidence.QueueRestriction, "generates identifiers", source)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func TestQueuedLoopGetsIdentifiersAfterThoseOfEveryEarlierCustomer(t *testing.T)
 			f.queuesUpdates = true
 			const insert = `INSERT INTO transfers (account_id, is_landed) VALUES `
 			request := f.prepare(formatLoop(`UPDATE accounts SET balance = balance + 1 WHERE id = 1;`+insert+`(1, true);`), 0)
-			require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueObstacle)
+			require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueRestriction)
 			fenceCount := 0
 			f.beforeFence = func() {
 				fenceCount++

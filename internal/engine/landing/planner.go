@@ -44,7 +44,7 @@ func newPlanner(file *proposal.File, evidence *rehearsal.Evidence, shadow *plan.
 		FenceTimeout: limits.FenceTimeout, TransactionTimeout: limits.TransactionTimeout, CanVerify: !evidence.HasFinalSchedules,
 	}
 	if evidence.Shadow != nil {
-		p.shadowRefusal = evidence.Shadow.Obstacle
+		p.shadowRefusal = evidence.Shadow.Restriction
 	}
 	return p
 }

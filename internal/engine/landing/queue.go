@@ -42,9 +42,9 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 		return err
 	}
 	queue, restriction, err := updatequeue.Build(ctx, a.Session.GetConnection(), a.program.File, a.program.Catalog, rootOIDs, a.evidence.Footprint.RangedSequences)
-	a.evidence.QueueObstacle = restriction
+	a.evidence.QueueRestriction = restriction
 	if queue != nil && a.evidence.Footprint.CanObserveSavepoints() {
-		a.evidence.QueueObstacle = "its updates cannot be queued, because it reads xmin or xmax, or has code that cannot be analysed"
+		a.evidence.QueueRestriction = "its updates cannot be queued, because it reads xmin or xmax, or has code that cannot be analysed"
 		return err
 	}
 	var difference string
@@ -52,15 +52,15 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 		difference, err = f.verifyQueue(ctx, a, rehearsed, queue)
 	}
 	if isStatementError(err) {
-		a.evidence.QueueObstacle = "its updates cannot be queued: " + err.Error()
+		a.evidence.QueueRestriction = "its updates cannot be queued: " + err.Error()
 		refusal, _ := errors.AsType[*model.Refusal](err)
 		if refusal != nil && refusal.SQLState == sqlstate.ForeignFunction {
-			a.evidence.QueueObstacle = refusal.Message + "\n" + refusal.Hint
+			a.evidence.QueueRestriction = refusal.Message + "\n" + refusal.Hint
 		}
 		return nil
 	}
 	if difference != "" {
-		a.evidence.QueueObstacle = "with its updates queued, the file gave another result: " + difference
+		a.evidence.QueueRestriction = "with its updates queued, the file gave another result: " + difference
 	}
 	return err
 }

@@ -24,7 +24,7 @@ func (f *fixture) landWithQueue(source string, afterRehearsal func()) (*model.Pr
 	random := rand.New(rand.NewPCG(1, 2))
 	for {
 		request := f.prepare(source, 0)
-		require.NotNil(f.t, request.Evidence.Queued, request.Evidence.QueueObstacle)
+		require.NotNil(f.t, request.Evidence.Queued, request.Evidence.QueueRestriction)
 		afterRehearsal()
 		_, isQueued, err := f.landInBestForm(request, random)
 		if isQueued {
@@ -51,7 +51,7 @@ func TestSummedUpdatesAreCountedAndFunctionsRestored(t *testing.T) {
 // findDividedReplay returns a Landing whose plan divides the replay that follows the first statement.
 func (f *fixture) findDividedReplay(request landing.Request, usesView bool) *landing.Landing {
 	for seed := uint64(0); ; seed++ {
-		require.Less(f.t, seed, uint64(200), request.Evidence.QueueObstacle)
+		require.Less(f.t, seed, uint64(200), request.Evidence.QueueRestriction)
 		plain := f.lander.NewLanding(request)
 		plain.ForcePlan(seed)
 		queued, chosen, err := plain.ChooseForm(f.t.Context())
@@ -95,7 +95,7 @@ func TestCodeThatCouldChangeTheQueueGetsNone(t *testing.T) {
 	} {
 		rehearsed, err := f.rehearse(source)
 		require.NoError(t, err)
-		assert.True(t, rehearsed.Evidence.Queued == nil && rehearsed.Evidence.QueueObstacle != "", source)
+		assert.True(t, rehearsed.Evidence.Queued == nil && rehearsed.Evidence.QueueRestriction != "", source)
 	}
 }
 

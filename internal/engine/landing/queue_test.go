@@ -134,7 +134,7 @@ func compareQueueWithPlainExecution(t *testing.T, source string) {
 		require.Less(t, trial, *trialCount+10, "no plan with a queue landed")
 		writeBoth(resetWalletsSQL)
 		request := f.prepare("-- pgland:drift max 1000\n-- pgland:overwrite wallets.*\n-- pgland:overwrite quotas.*\n"+source, 0)
-		require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueObstacle)
+		require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueRestriction)
 		remainingCount := 6
 		f.beforeFence = func() {
 			for remainingCount--; remainingCount > 0 && random.IntN(4) > 0; remainingCount-- {
@@ -197,6 +197,6 @@ func TestCodeThatCouldTellGetsNoQueue(t *testing.T) {
 		rehearsed, err := f.rehearse(formatLoop(test.body))
 		require.NoError(t, err)
 		assert.Nil(t, rehearsed.Evidence.Queued, test.body)
-		assert.Contains(t, rehearsed.Evidence.QueueObstacle, test.expected, test.body)
+		assert.Contains(t, rehearsed.Evidence.QueueRestriction, test.expected, test.body)
 	}
 }

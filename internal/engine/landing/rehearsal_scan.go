@@ -124,11 +124,11 @@ func (a *assessor) analyzeStep(ctx context.Context, index int, current *step) (e
 	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
 	switch {
 	case isUnsupported || isStatementError(err):
-		rewrite.Obstacle = err.Error()
+		rewrite.Restriction = err.Error()
 	case err != nil:
 		return err
 	case !a.program.Catalog.HasStandardSettings:
-		*rewrite = rehearsal.Rewrite{Obstacle: settingsRestriction}
+		*rewrite = rehearsal.Rewrite{Restriction: settingsRestriction}
 	case !current.IsQuery && !current.mayChangeMeaning && isInert(rewrite.Analysis):
 		rewrite.IsInert = true
 	default:

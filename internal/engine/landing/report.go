@@ -186,15 +186,15 @@ func (p *planner) listRestrictions(risk plan.Risk) (restrictions []model.Refusal
 			})
 		}
 	}
-	if p.evidence.QueueObstacle != "" {
-		cause, hint, _ := strings.Cut(p.evidence.QueueObstacle, "\n")
+	if p.evidence.QueueRestriction != "" {
+		cause, hint, _ := strings.Cut(p.evidence.QueueRestriction, "\n")
 		restrictions = append(restrictions, model.Refusal{Message: cause, Hint: cmp.Or(hint, plainStatementsHint)})
 	} else if p.evidence.Queued != nil || p.evidence.Queue != nil {
 		restrictions = append(restrictions, model.Refusal{Message: "procedural code updates too many busy rows, or uses their changing values", Hint: plainStatementsHint})
 	}
 	restrictions = append(restrictions, p.listLockOrderRestrictions(risk)...)
-	if current.rewrite.Obstacle != "" && !current.CanRepair {
-		restrictions = append(restrictions, model.Refusal{Message: "it cannot run key by key (" + current.rewrite.Obstacle + ")"})
+	if current.rewrite.Restriction != "" && !current.CanRepair {
+		restrictions = append(restrictions, model.Refusal{Message: "it cannot run key by key (" + current.rewrite.Restriction + ")"})
 	}
 	if p.shadowRefusal != nil {
 		restrictions = append(restrictions, *p.shadowRefusal)

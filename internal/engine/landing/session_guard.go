@@ -58,10 +58,10 @@ func (a *assessor) rejectChangedSessions(initial map[string]string) {
 		switch {
 		case rewrite.SessionState == nil:
 		case !maps.Equal(omitCarried(rewrite.SessionState), omitCarried(initial)):
-			a.evidence.Rewrites[index] = rehearsal.Rewrite{Obstacle: settingsRestriction}
+			a.evidence.Rewrites[index] = rehearsal.Rewrite{Restriction: settingsRestriction}
 		case a.evidence.Footprint.DefinesSettings && !ignoresCustomSettings(rewrite.Analysis):
 			a.evidence.Rewrites[index].HasView = false
-			a.evidence.Rewrites[index].Obstacle = "it can read a custom setting that the file changes"
+			a.evidence.Rewrites[index].Restriction = "it can read a custom setting that the file changes"
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 	}
 	tree, err := relational.Lower(rewrite.Analysis)
 	if err != nil {
-		s.rewrite.Obstacle = err.Error()
+		s.rewrite.Restriction = err.Error()
 		return
 	}
 	if fills.isOrderLost(tree, s) {
@@ -308,7 +308,7 @@ func (s *step) rejectView(restriction string) {
 	s.CanRepair = false
 	s.CanRestrictEarly = false
 	s.rewrite.HasView = false
-	s.rewrite.Obstacle = restriction
+	s.rewrite.Restriction = restriction
 }
 
 // rejectParts keeps them from dividing it without a view.
@@ -316,5 +316,5 @@ func (s *step) rejectParts(restriction string) {
 	s.HasAnchor = false
 	s.CanDivide = s.CanDivide && !s.IsQuery
 	s.rewrite.HasParts = false
-	s.rewrite.Obstacle = restriction
+	s.rewrite.Restriction = restriction
 }

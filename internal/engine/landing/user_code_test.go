@@ -70,8 +70,8 @@ func TestQueueReplacesNoFunctionOfAnotherOwner(t *testing.T) {
 	rehearsed, err := f.rehearse(insertNotesSQL)
 	require.NoError(t, err)
 	assert.Nil(t, rehearsed.Evidence.Queued)
-	assert.Contains(t, rehearsed.Evidence.QueueObstacle, "does not own function")
-	assert.Contains(t, rehearsed.Evidence.QueueObstacle, "\nHave an administrator run `pgland declare queueable 'public.count_note()'`")
+	assert.Contains(t, rehearsed.Evidence.QueueRestriction, "does not own function")
+	assert.Contains(t, rehearsed.Evidence.QueueRestriction, "\nHave an administrator run `pgland declare queueable 'public.count_note()'`")
 	f.Exec(t, `INSERT INTO pgland.declarations SELECT 'queueable', 'function', 'public.count_note()', oid, 0, pgland.compute_definition_digest(oid)
 		FROM pg_proc WHERE proname = 'count_note'`)
 	_, err = f.landWithQueue(insertNotesSQL, func() {})
@@ -96,6 +96,6 @@ func TestQueueReplacesAFunctionOfAnotherOwnerThatEnforcesNoRule(t *testing.T) {
 		f.Exec(t, `DROP FUNCTION IF EXISTS enforce; CREATE FUNCTION enforce() `+definition)
 		rehearsed, err := f.rehearse(source)
 		require.NoError(t, err)
-		assert.Contains(t, rehearsed.Evidence.QueueObstacle, "does not own function", definition)
+		assert.Contains(t, rehearsed.Evidence.QueueRestriction, "does not own function", definition)
 	}
 }

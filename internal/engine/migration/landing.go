@@ -121,14 +121,14 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 // prepareAttempt waits until the primary can take the work, and opens the session if it is closed.
 func (w *stepWorker) prepareAttempt(ctx context.Context, activity string) error {
 	for reported := ""; ; {
-		obstacle := w.lander.Load.FindWaitReason(primaryload.Work{BlocksCustomers: true})
-		if obstacle == "" {
+		blocker := w.lander.Load.FindWaitReason(primaryload.Work{BlocksCustomers: true})
+		if blocker == "" {
 			break
 		}
 		var err error
-		if obstacle != reported {
-			reported = obstacle
-			err = w.ReportProgress(ctx, "waiting: "+obstacle, nil)
+		if blocker != reported {
+			reported = blocker
+			err = w.ReportProgress(ctx, "waiting: "+blocker, nil)
 		}
 		err = errors.Join(err, clock.Sleep(ctx, primaryload.SampleInterval))
 		if err != nil {

@@ -71,18 +71,18 @@ type Evidence struct {
 	// HasFinalSchedules forbids verifying others: one order gave another result, or the writes are too many.
 	HasFinalSchedules bool `json:"has_final_schedules,omitempty"`
 	// Queued is the evidence of the same file with an update queue, if that gave the same
-	// result. Only it has Queue. QueueObstacle says why a busy table has no queue.
-	Queued        *Evidence          `json:"queued,omitempty"`
-	Queue         *updatequeue.Queue `json:"queue,omitempty"`
-	QueueObstacle string             `json:"queue_obstacle,omitempty"`
+	// result. Only it has Queue. QueueRestriction says why a busy table has no queue.
+	Queued           *Evidence          `json:"queued,omitempty"`
+	Queue            *updatequeue.Queue `json:"queue,omitempty"`
+	QueueRestriction string             `json:"queue_obstacle,omitempty"`
 	// Shadow is nil if the shadow strategy was not assessed.
 	Shadow *ShadowAssessment `json:"shadow,omitempty"`
 }
 
 // ShadowAssessment says whether the shadow strategy fits a proposal.
 type ShadowAssessment struct {
-	// Obstacle is nil if it does.
-	Obstacle        *model.Refusal `json:"obstacle,omitempty"`
+	// Restriction is nil if it does.
+	Restriction     *model.Refusal `json:"obstacle,omitempty"`
 	CopiedRowCount  int64          `json:"copied_row_count"`
 	WrittenRowCount int64          `json:"written_row_count"`
 	// InPlaceRowCount is the number of written rows that are inserted into tables without a copy.

@@ -25,8 +25,8 @@ type Rewrite struct {
 	IsInert bool `json:"is_inert,omitempty"`
 	// SessionState is the state in which the step was bound. It is nil unless the file can change that.
 	SessionState map[string]string `json:"session_state,omitempty"`
-	// Obstacle says why a form is unavailable.
-	Obstacle string `json:"obstacle,omitempty"`
+	// Restriction says why a form is unavailable.
+	Restriction string `json:"obstacle,omitempty"`
 	// The durations are those of plan.Step.
 	ScanDuration  time.Duration `json:"scan_duration,omitempty"`
 	KeyedDuration time.Duration `json:"keyed_duration,omitempty"`

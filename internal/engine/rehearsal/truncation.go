@@ -12,15 +12,15 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// findTruncationObstacleSQL returns a table among those in $1 for which DELETE differs from TRUNCATE, and the cause.
+// findTruncationRestrictionSQL returns a table among those in $1 for which DELETE differs from TRUNCATE, and the cause.
 // The file can change its search path, so a name without a schema stands for the relations of every schema.
-const findTruncationObstacleSQL = `
+const findTruncationRestrictionSQL = `
 	WITH RECURSIVE named AS (
 	  SELECT c.oid, includes_children FROM pg_catalog.jsonb_to_recordset($1::pg_catalog.text::pg_catalog.jsonb) t (schema text, name text, includes_children boolean)
 	  JOIN pg_catalog.pg_class c ON relname = name JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 	  WHERE nspname = schema OR schema = '' AND relpersistence <> 't' AND nspname NOT LIKE 'pgland%'),
 	truncated AS (TABLE named UNION SELECT inhrelid, true FROM truncated JOIN pg_catalog.pg_inherits ON inhparent = truncated.oid AND includes_children),
-	obstacles (oid, cause) AS (
+	restrictions (oid, cause) AS (
 	  SELECT oid, 'the role lacks the privilege TRUNCATE' FROM named WHERE NOT pg_catalog.has_table_privilege(oid, 'TRUNCATE')
 	  UNION ALL SELECT oid, 'it is not a table with rows' FROM truncated JOIN pg_catalog.pg_class USING (oid) WHERE relkind <> 'r' AND NOT (relkind = 'p' AND includes_children)
 	  UNION ALL SELECT oid, 'row security applies to it' FROM named WHERE pg_catalog.row_security_active(oid)
@@ -29,7 +29,7 @@ const findTruncationObstacleSQL = `
 	    WHERE tgtype & 40 <> 0 AND NOT tgisinternal AND tgenabled <> 'D' AND pronamespace::pg_catalog.regnamespace::pg_catalog.text NOT IN ('pgland', 'pgland_shadow')
 	  UNION ALL SELECT confrelid, 'the statement does not name the referencing table ' || conrelid::pg_catalog.regclass FROM truncated JOIN pg_catalog.pg_constraint ON confrelid = truncated.oid
 	    WHERE conrelid NOT IN (SELECT oid FROM truncated))
-	SELECT oid::pg_catalog.regclass::pg_catalog.text, cause FROM obstacles ORDER BY 1, 2 LIMIT 1`
+	SELECT oid::pg_catalog.regclass::pg_catalog.text, cause FROM restrictions ORDER BY 1, 2 LIMIT 1`
 
 // verifyTruncations returns a *model.Refusal if the DELETE that replaces a TRUNCATE of file can have another result.
 func verifyTruncations(ctx context.Context, connection *pgx.Conn, file *proposal.File) error {
@@ -37,7 +37,7 @@ func verifyTruncations(ctx context.Context, connection *pgx.Conn, file *proposal
 		var table, cause string
 		encoded, err := json.Marshal(truncation.Tables)
 		if err == nil {
-			err = connection.QueryRow(ctx, findTruncationObstacleSQL, string(encoded)).Scan(&table, &cause)
+			err = connection.QueryRow(ctx, findTruncationRestrictionSQL, string(encoded)).Scan(&table, &cause)
 		}
 		if errors.Is(err, pgx.ErrNoRows) {
 			continue

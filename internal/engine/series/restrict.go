@@ -89,7 +89,7 @@ func (r *restriction) rewriteSQL(sql *string, origin footprint.Origin, restrict 
 	if syntax.Contains(tree, r.isPartialReference) {
 		return errors.New("a subquery or an outer join would see only the rows of one part; join them by the key in FROM instead")
 	}
-	err = cmp.Or(r.checkReferences(tree), r.checkRelationKinds(tree), r.checkWrittenTables(tree), r.checkVolatileCalls(tree, false), r.nestedUses.Obstacles[origin],
+	err = cmp.Or(r.checkReferences(tree), r.checkRelationKinds(tree), r.checkWrittenTables(tree), r.checkVolatileCalls(tree, false), r.nestedUses.Restrictions[origin],
 		r.checkSortOrder(origin))
 	if err != nil || proto.Equal(tree, original) {
 		return err

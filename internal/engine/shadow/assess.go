@@ -39,7 +39,7 @@ const (
 
 // EstimateLanding describes a shadow landing for the planner. It returns nil if assessment is nil, or if the strategy does not fit.
 func EstimateLanding(assessment *rehearsal.ShadowAssessment, config Config) *landingplan.Shadow {
-	if assessment == nil || assessment.Obstacle != nil || !config.IsEnabled {
+	if assessment == nil || assessment.Restriction != nil || !config.IsEnabled {
 		return nil
 	}
 	duration := setupDuration + time.Duration(assessment.CopiedRowCount)*copyRowDuration +
@@ -89,13 +89,13 @@ func (a Assessor) Assess(ctx context.Context, whole *execution.Session, rehearse
 	case err == nil:
 		return assessment, nil
 	case isRefusal && refusal.Reason == model.ReasonUnsupported:
-		return &rehearsal.ShadowAssessment{Obstacle: refusal}, nil
+		return &rehearsal.ShadowAssessment{Restriction: refusal}, nil
 	case ctx.Err() == nil && (isRefusal || (code != "" && code != pgerrcode.AdminShutdown)):
 		declination := newDeclination("that fails: %v", err)
 		if code == pgerrcode.QueryCanceled {
 			declination.SQLState = code
 		}
-		return &rehearsal.ShadowAssessment{Obstacle: declination}, nil
+		return &rehearsal.ShadowAssessment{Restriction: declination}, nil
 	}
 	return nil, err
 }
@@ -169,7 +169,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 }
 
 // connectWithTimeout limits each statement to timeout. One that is as slow for a batch
-// as for all rows, such as a scan of another table, thereby becomes an obstacle.
+// as for all rows, such as a scan of another table, thereby becomes a restriction.
 func (a Assessor) connectWithTimeout(ctx context.Context, timeout time.Duration) (*execution.Session, error) {
 	loginContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -185,7 +185,7 @@ func (a Assessor) connectWithTimeout(ctx context.Context, timeout time.Duration)
 	return session, err
 }
 
-// RehearseAndCompare rehearses file in session, and returns its refusal, or the obstacle that a comparison finds.
+// RehearseAndCompare rehearses file in session, and returns its refusal, or the restriction that a comparison finds.
 func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Session, file *proposal.File, validateEffect func(model.Effect) error) error {
 	a.MustCompare = true
 	tables, err := catalog.Load(ctx, session.GetConnection())
@@ -201,8 +201,8 @@ func (a Assessor) RehearseAndCompare(ctx context.Context, session *execution.Ses
 			return &failedCheckError{rehearsed.FailedCheck, rehearsed.Result.Checks[index]}
 		}
 		assessment, err := a.Assess(ctx, session, rehearsed)
-		if err == nil && assessment.Obstacle != nil {
-			return assessment.Obstacle
+		if err == nil && assessment.Restriction != nil {
+			return assessment.Restriction
 		}
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		lockTimeout, expectedObstacle string
+		lockTimeout, expectedRestriction string
 	}{
 		"beyond the idle timeout":      {"5s", ""},
 		"beyond the statement timeout": {"1h", "statement timeout"},
@@ -48,10 +48,10 @@ func TestSlowCrossCheckKeepsTheRehearsalOpen(t *testing.T) {
 			})
 			blocking.Wait()
 			require.NoError(t, err)
-			if testCase.expectedObstacle == "" {
-				assert.Nil(t, assessment.Obstacle)
+			if testCase.expectedRestriction == "" {
+				assert.Nil(t, assessment.Restriction)
 			} else {
-				assert.ErrorContains(t, assessment.Obstacle, testCase.expectedObstacle)
+				assert.ErrorContains(t, assessment.Restriction, testCase.expectedRestriction)
 			}
 		})
 	}

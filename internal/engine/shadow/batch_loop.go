@@ -24,7 +24,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -213,8 +213,8 @@ func (b *batchBlock) unbatchLoop(kind string, fields blockFields, counterName st
 	return write
 }
 
-func newBatchObstacle(format string, arguments ...any) error {
-	return obstacle.New("Write the loop as one statement for all its rows.", "its batches can depend on each other: "+format, arguments...)
+func newBatchRestriction(format string, arguments ...any) error {
+	return unsupported.New("Write the loop as one statement for all its rows.", "its batches can depend on each other: "+format, arguments...)
 }
 
 func (b *batchBlock) findTarget(relation *pg.RangeVar) *catalog.Table {
@@ -303,7 +303,7 @@ func (b *batchBlock) addExhaustionGuard(ctx context.Context, write *unbatchedWri
 		return err
 	}
 	if traits.GeneratesValues {
-		return newBatchObstacle("its condition generates values")
+		return newBatchRestriction("its condition generates values")
 	}
 	err = b.addGuard(ctx, guard{sql, newDeclination("a row still matches the condition of its loop after its batch")})
 	if err != nil {
@@ -315,10 +315,10 @@ func (b *batchBlock) addExhaustionGuard(ctx context.Context, write *unbatchedWri
 // checkBatchIndependence enforces rules 1 to 4 for write, which has been added. written is its table, which had earlierWriteCount writes before.
 func (b *batchBlock) checkBatchIndependence(ctx context.Context, write *unbatchedWrite, bound *relational.Bound, written *table, earlierWriteCount int) error {
 	if written == nil || len(written.ownWrites)+len(written.fragments) != earlierWriteCount+1 || written.isAssigned(written.Key...) {
-		return newBatchObstacle("it changes a key, or a trigger or a cascade writes its table")
+		return newBatchRestriction("it changes a key, or a trigger or a cascade writes its table")
 	}
 	if write.isOrdered && (b.UsesSequences || b.ReadsClock || slices.ContainsFunc(b.tables, func(t *table) bool { return len(t.generatedDefaults) > 0 })) {
-		return newBatchObstacle("they generate identifiers or read the clock in their order")
+		return newBatchRestriction("they generate identifiers or read the clock in their order")
 	}
 	// The tables of a function count too, because the planner can inline it.
 	traits, err := b.routines.InspectStatement(ctx, bound)
@@ -334,18 +334,18 @@ func (b *batchBlock) checkBatchIndependence(ctx context.Context, write *unbatche
 			return oid != written.OID && (archive == nil || oid != archive.OID) && b.program.Catalog.GetRoot(oid) == other.Table
 		})
 		if isRead && other.isWritten() {
-			return newBatchObstacle("it reads %s, which the proposal writes", other.QualifiedName)
+			return newBatchRestriction("it reads %s, which the proposal writes", other.QualifiedName)
 		}
 		if other.isWritten() && slices.ContainsFunc(other.ForeignKeys, b.forbidsDelete) {
-			return newBatchObstacle("rows of %s reference rows that it deletes", other.QualifiedName)
+			return newBatchRestriction("rows of %s reference rows that it deletes", other.QualifiedName)
 		}
 	}
-	var hasObstacle bool
+	var hasRestriction bool
 	err = b.connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ($1) AND relkind = 'v')
 		OR EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE coalesce(pg_catalog.pg_partition_root(conrelid), conrelid) = $2 AND condeferrable AND contype IN ('p', 'u', 'x'))`,
-		bound.RelationOIDs, written.OID).Scan(&hasObstacle)
-	if err == nil && hasObstacle {
-		return newBatchObstacle("it reads a view, or %s has a deferrable unique constraint", written.QualifiedName)
+		bound.RelationOIDs, written.OID).Scan(&hasRestriction)
+	if err == nil && hasRestriction {
+		return newBatchRestriction("it reads a view, or %s has a deferrable unique constraint", written.QualifiedName)
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func TestBatchLoopIsNotSwappedIfARowWouldBeInTwoBatches(t *testing.T) {
 	assert.Contains(t, refusal.Message, "a row still matches")
 }
 
-func TestBatchLoopThatIsNotOneStatementIsAnObstacle(t *testing.T) {
+func TestBatchLoopThatIsNotOneStatementIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: batchedItemsSQL + `
 		CREATE FUNCTION get_total() RETURNS int STABLE RETURN (SELECT sum(price) FROM items);
 		CREATE TABLE links (id int PRIMARY KEY, parent_id int REFERENCES links); INSERT INTO links VALUES (1, NULL), (2, NULL);
@@ -92,8 +92,8 @@ func TestBatchLoopThatIsNotOneStatementIsAnObstacle(t *testing.T) {
 			declarations += `SELECT max(id) INTO high FROM items; `
 		}
 		rehearsed := f.rehearse(`DO $$` + declarations + body + `; END$$`)
-		if assert.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, body) {
-			assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, cause, body)
+		if assert.NotNil(t, rehearsed.Evidence.Shadow.Restriction, body) {
+			assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, cause, body)
 		}
 	}
 }
@@ -129,7 +129,7 @@ func TestLoopWithACallOrAKeysetCanBeStaged(t *testing.T) {
 			WITH batch AS (UPDATE items SET version = 2 WHERE id IN (SELECT id FROM items WHERE id > last_id ORDER BY id LIMIT 500) RETURNING id)
 			SELECT max(id) INTO last_id FROM batch; END LOOP; END`,
 	} {
-		require.NotNil(t, f.rehearse(`DO $$`+body+`$$`).Evidence.Shadow.Obstacle, body)
+		require.NotNil(t, f.rehearse(`DO $$`+body+`$$`).Evidence.Shadow.Restriction, body)
 	}
-	t.Skip("expected failure: both loops are obstacles")
+	t.Skip("expected failure: both loops are restrictions")
 }

@@ -82,7 +82,7 @@ func (b *batchBlock) findArchive(write *unbatchedWrite) (*table, error) {
 	}
 	if archive == nil || b.referencesWrittenTable(archive) ||
 		slices.ContainsFunc(archive.fragments, func(added *fragment) bool { return len(added.triggers) > 0 }) {
-		return nil, newBatchObstacle("%s is temporary, has a trigger, or references a table that the proposal writes", relation.Relname)
+		return nil, newBatchRestriction("%s is temporary, has a trigger, or references a table that the proposal writes", relation.Relname)
 	}
 	return archive, nil
 }

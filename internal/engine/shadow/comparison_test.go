@@ -47,9 +47,9 @@ func TestComparisonExemptsOnlyGeneratedColumns(t *testing.T) {
 			assessment, err := f.newAssessor().Assess(t.Context(), whole, rehearsed)
 			require.NoError(t, err)
 			if expectedDifference == "" {
-				assert.Nil(t, assessment.Obstacle)
-			} else if assert.NotNil(t, assessment.Obstacle, expectedDifference) {
-				assert.Contains(t, assessment.Obstacle.Message, "differs from its rehearsal in "+expectedDifference)
+				assert.Nil(t, assessment.Restriction)
+			} else if assert.NotNil(t, assessment.Restriction, expectedDifference) {
+				assert.Contains(t, assessment.Restriction.Message, "differs from its rehearsal in "+expectedDifference)
 			}
 			return nil
 		})

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/model"
 )
 
@@ -17,7 +17,7 @@ import (
 // newDeclination returns the refusal for staged rows whose fate only the unchanged SQL can decide.
 func newDeclination(format string, arguments ...any) *model.Refusal {
 	return &model.Refusal{
-		Reason: model.ReasonUnsupported, Hint: obstacle.UseRanges,
+		Reason: model.ReasonUnsupported, Hint: unsupported.UseRanges,
 		Message: "the change cannot be staged key by key, because " + fmt.Sprintf(format, arguments...),
 	}
 }
@@ -53,7 +53,7 @@ func (p *planner) addIndexGuards(t *table, index indexFacts) error {
 		t.protectColumns(index.Columns)
 		return nil
 	case index.IsExclusion || len(index.Entries) == 0 || t.countEntryWrites(index) > 1:
-		return obstacle.New(obstacle.UseRanges, "it sets one of the columns %s of %s, and cannot check their unique or exclusion constraint",
+		return unsupported.New(unsupported.UseRanges, "it sets one of the columns %s of %s, and cannot check their unique or exclusion constraint",
 			strings.Join(addDistinct(nil, index.Columns...), ", "), t.QualifiedName)
 	case index.IsDeferrable:
 		return nil

@@ -8,7 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -72,7 +72,7 @@ func (p *planner) addCopyInsert(ctx context.Context, node *pg.Node) error {
 	data := p.currentCopy
 	p.currentCopy = copyData{}
 	if len(data.arrays) > maxCopyArrays {
-		return obstacle.New("Load the data with an earlier proposal.", "its COPY has more than about 32 MB of data")
+		return unsupported.New("Load the data with an earlier proposal.", "its COPY has more than about 32 MB of data")
 	}
 	return p.addAtNewPosition(ctx, p.step.Index, func() error {
 		for _, array := range data.arrays {

@@ -52,23 +52,23 @@ func TestNoticeThatFoundPreventsIsNotEvaluated(t *testing.T) {
 	f := startScenario(t, scenario{schema: disputesSQL})
 	rehearsed := f.rehearse(`DO $$BEGIN PERFORM FROM disputes WHERE id = 1;
 		IF FOUND THEN RAISE NOTICE '%', 1 / (SELECT count(*) FROM disputes); END IF; ` + incrementSQL + ` END$$`)
-	require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle)
-	require.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "division by zero")
+	require.NotNil(t, rehearsed.Evidence.Shadow.Restriction)
+	require.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, "division by zero")
 	t.Skip("expected failure: shadow evaluates a message that plain SQL skips")
 }
 
-func TestConditionThatWritesIsAnObstacle(t *testing.T) {
+func TestConditionThatWritesIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: disputesSQL})
 	rehearsed := f.rehearse(`DO $$BEGIN IF close_disputes() THEN RAISE NOTICE 'closed'; END IF; ` + incrementSQL + ` END$$`)
-	require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle)
-	assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "close_disputes")
+	require.NotNil(t, rehearsed.Evidence.Shadow.Restriction)
+	assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, "close_disputes")
 }
 
-func TestDiscardedQueryThatDrawsFromASequenceIsAnObstacle(t *testing.T) {
+func TestDiscardedQueryThatDrawsFromASequenceIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `CREATE SEQUENCE numbers;`})
 	rehearsed := f.rehearse(`SELECT nextval('numbers') FROM items WHERE id < 3; ` + incrementSQL)
-	require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle)
-	assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "nextval")
+	require.NotNil(t, rehearsed.Evidence.Shadow.Restriction)
+	assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, "nextval")
 }
 
 func TestDiscardedQueryEvaluatesNoValueOfAnExcludedRow(t *testing.T) {

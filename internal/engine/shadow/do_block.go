@@ -11,7 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -86,8 +86,8 @@ type doBlock struct {
 	values    map[string]string
 }
 
-func newBlockObstacle(construct string) error {
-	return obstacle.New("Write the DO block's work as plain statements, each for all its rows.", "its DO block has %s", construct)
+func newBlockRestriction(construct string) error {
+	return unsupported.New("Write the DO block's work as plain statements, each for all its rows.", "its DO block has %s", construct)
 }
 
 func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
@@ -99,15 +99,15 @@ func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
 	}
 	var functions []blockNode
 	if err != nil || json.Unmarshal([]byte(text), &functions) != nil || strings.Contains(body, "#variable_conflict") {
-		return newBlockObstacle("syntax that pgland cannot analyse")
+		return newBlockRestriction("syntax that pgland cannot analyse")
 	}
 	block := &doBlock{planner: p, datums: functions[0].getFields().Datums, typeNames: map[string]string{}, values: map[string]string{}}
 	action := functions[0].getFields().Action.getFields()
 	if action.Exceptions != nil {
-		return newBlockObstacle("an exception handler")
+		return newBlockRestriction("an exception handler")
 	}
 	if len(block.datums) > 1 && hasDeclaredCollation(body) {
-		return newBlockObstacle("a variable that is declared with COLLATE")
+		return newBlockRestriction("a variable that is declared with COLLATE")
 	}
 	isBatchLoop, err := block.addBatchLoop(ctx, action.Body)
 	if isBatchLoop {
@@ -149,7 +149,7 @@ func (b *doBlock) declareVariable(ctx context.Context, datum blockNode) error {
 	}
 	typeName := variable.DataType.getFields().TypeName
 	if kind != "var" || variable.IsNotNull || syntax.ParseExpression("CAST(NULL AS "+typeName+")") == nil {
-		return newBlockObstacle("a variable that is NOT NULL, or declared with %TYPE")
+		return newBlockRestriction("a variable that is NOT NULL, or declared with %TYPE")
 	}
 	b.typeNames[variable.Name] = typeName
 	b.values[variable.Name] = fmt.Sprintf("(SELECT CAST(NULL AS %s) AS %s)", typeName, syntax.QuoteIdentifier(variable.Name))
@@ -217,14 +217,14 @@ func (b *doBlock) addBlockStatement(ctx context.Context, kind string, fields blo
 		}
 		return b.addCondition(ctx, `(`+fields.Condition.getSQL()+`) IS NOT TRUE`, fields.Else)
 	}
-	return newBlockObstacle("a loop that is neither over a query nor over plain batches, a cursor, a nested block, a call or dynamic SQL")
+	return newBlockRestriction("a loop that is neither over a query nor over plain batches, a cursor, a nested block, a call or dynamic SQL")
 }
 
 // splitAssignment returns the variable and the expression of sql, which is "name := expression".
 func splitAssignment(sql string) (names []string, expression string, err error) {
 	tokens, err := syntax.Scan(sql)
 	if err != nil || (tokens[1].Token != pg.Token_COLON_EQUALS && tokens[1].Token != pg.Token_ASCII_61) {
-		return nil, "", newBlockObstacle("an assignment to a field or an element")
+		return nil, "", newBlockRestriction("an assignment to a field or an element")
 	}
 	return syntax.GetNames(syntax.ParseExpression(sql[:tokens[0].End]).GetColumnRef().GetFields()), sql[tokens[1].End:], nil
 }
@@ -235,7 +235,7 @@ func (b *doBlock) addCondition(ctx context.Context, condition string, statements
 	for _, statement := range statements {
 		kind, fields := statement.split()
 		if kind != "raise" {
-			return newBlockObstacle("ELSIF, or an IF that does more than RAISE")
+			return newBlockRestriction("ELSIF, or an IF that does more than RAISE")
 		}
 		raisesError = raisesError || fields.Level >= errorLevel
 	}
@@ -261,7 +261,7 @@ func (b *doBlock) substituteVariables(sql string) (string, error) {
 		return "", err
 	}
 	if b.hasUnprovenName(node) {
-		return "", newBlockObstacle("a variable's name alone in ORDER BY, GROUP BY or DISTINCT ON, or in a definition")
+		return "", newBlockRestriction("a variable's name alone in ORDER BY, GROUP BY or DISTINCT ON, or in a definition")
 	}
 	syntax.Replace(node, func(reference *pg.Node) *pg.Node {
 		if b.findValue(reference) == undefinedValue {
@@ -314,7 +314,7 @@ func (b *doBlock) addSQL(ctx context.Context, sql string) error {
 // assignRow sets the variables in names to the row of query, which follows the clause with.
 func (b *doBlock) assignRow(ctx context.Context, names []string, with, query string) error {
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return b.typeNames[name] == "" }) {
-		return newBlockObstacle("an assignment to a record")
+		return newBlockRestriction("an assignment to a record")
 	}
 	tableName := b.takeName()
 	var definitions []string
@@ -335,7 +335,7 @@ func (b *doBlock) assignInto(ctx context.Context, fields blockFields) error {
 	var target blockNode
 	node, err := parseStatement(fields.Statement.getSQL())
 	if err != nil || json.Unmarshal(fields.Target, &target) != nil || node.GetSelectStmt() == nil {
-		return newBlockObstacle("RETURNING ... INTO")
+		return newBlockRestriction("RETURNING ... INTO")
 	}
 	names := target.getFields().listFieldNames()
 	rows := `(` + fields.Statement.getSQL() + `) pgland_rows`

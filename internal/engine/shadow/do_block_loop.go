@@ -24,8 +24,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -36,7 +36,7 @@ const iterationAlias = "pgland_iteration"
 // undefinedValue is the value, after a loop, of a variable that the loop assigns.
 const undefinedValue = "pgland_undefined"
 
-var errVariableAfterLoop = newLoopObstacle("assigns a variable that is read after it")
+var errVariableAfterLoop = newLoopRestriction("assigns a variable that is read after it")
 
 // loop stages one FOR loop of a DO block.
 type loop struct {
@@ -64,8 +64,8 @@ type loopScope struct {
 	assignedNames []string
 }
 
-func newLoopObstacle(format string, arguments ...any) error {
-	return obstacle.New("Write the loop's work as plain statements, each for all its rows.", "its loop "+format, arguments...)
+func newLoopRestriction(format string, arguments ...any) error {
+	return unsupported.New("Write the loop's work as plain statements, each for all its rows.", "its loop "+format, arguments...)
 }
 
 func formatIterationColumn(name string) string { return joinColumns(iterationAlias, []string{name}) }
@@ -73,7 +73,7 @@ func formatIterationColumn(name string) string { return joinColumns(iterationAli
 // addLoop takes the fields of FOR ... IN query LOOP.
 func (b *doBlock) addLoop(ctx context.Context, fields blockFields) error {
 	if b.typeNames["found"] != "" {
-		return newLoopObstacle("has a variable named found")
+		return newLoopRestriction("has a variable named found")
 	}
 	l := &loop{doBlock: b}
 	scope := &loopScope{values: maps.Clone(b.values), typeNames: b.typeNames}
@@ -92,7 +92,7 @@ func (b *doBlock) addLoop(ctx context.Context, fields blockFields) error {
 	}
 	// Staging can evaluate an expression for a row that its iteration does not reach, so only the file's errors count.
 	b.eagerSteps = addDistinct(b.eagerSteps, b.step)
-	b.mirrorObstacle = "it has a loop"
+	b.mirrorRestriction = "it has a loop"
 	return l.checkIndependence()
 }
 
@@ -101,7 +101,7 @@ func (l *loop) addLoopQuery(ctx context.Context, scope *loopScope, fields blockF
 	var expression blockNode
 	encoded, err := json.Marshal(fields.Query)
 	if err != nil || json.Unmarshal(encoded, &expression) != nil {
-		return newLoopObstacle("has no query")
+		return newLoopRestriction("has no query")
 	}
 	sql, err := l.substituteVariables(expression.getSQL())
 	if err != nil {
@@ -110,7 +110,7 @@ func (l *loop) addLoopQuery(ctx context.Context, scope *loopScope, fields blockF
 	var parts printer
 	query := parts.parse("%s", sql).GetSelectStmt()
 	if query == nil || !routine.IsPlainQuery(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}) {
-		return newLoopObstacle("has a query that writes or locks rows")
+		return newLoopRestriction("has a query that writes or locks rows")
 	}
 	description, err := l.connection.PgConn().Prepare(ctx, "", sql, nil)
 	if err != nil {
@@ -130,7 +130,7 @@ func (l *loop) addLoopQuery(ctx context.Context, scope *loopScope, fields blockF
 		return err
 	}
 	if l.orderClause == "" && (l.iterations.isOrdered || l.iterations.hasWindowOrder) {
-		return newLoopObstacle("has a query whose order is not that of its own ORDER BY")
+		return newLoopRestriction("has a query whose order is not that of its own ORDER BY")
 	}
 	var values []string
 	for _, name := range columnNames[:len(fieldNames)] {
@@ -178,7 +178,7 @@ func (l *loop) extractOrder(query *pg.SelectStmt, fieldNames []string) (columnCo
 			index = slices.Index(fieldNames, name[0])
 		}
 		if index < 0 && len(query.TargetList) == 0 {
-			return 0, newLoopObstacle("has a query that is sorted by an expression outside its select list")
+			return 0, newLoopRestriction("has a query that is sorted by an expression outside its select list")
 		}
 		if index < 0 {
 			index = columnCount
@@ -206,7 +206,7 @@ func (l *loop) checkVariableTypes(ctx context.Context) error {
 		WHERE attrelid = $1 AND attnum > 0 AND (typtype NOT IN ('b', 'e') OR attcollation NOT IN (0, 'pg_catalog.default'::pg_catalog.regcollation))`,
 		l.iterations.OID).Scan(&typeName)
 	if err == nil && typeName != "" {
-		return newLoopObstacle("has a variable of type %s, which is a domain, a range or a row, or has its own collation", typeName)
+		return newLoopRestriction("has a variable of type %s, which is a domain, a range or a row, or has its own collation", typeName)
 	}
 	return err
 }
@@ -244,17 +244,17 @@ func (l *loop) addBodyStatement(ctx context.Context, scope *loopScope, kind stri
 		}
 		return l.addGuard(ctx, guard{`SELECT ` + l.formatFrom() + ` WHERE ` + condition, newDeclination("its loop raises an error")})
 	}
-	return newLoopObstacle("has a statement other than UPDATE, INSERT, an assignment, PERFORM of a function, or an IF that raises an error")
+	return newLoopRestriction("has a statement other than UPDATE, INSERT, an assignment, PERFORM of a function, or an IF that raises an error")
 }
 
 func (l *loop) formatFrom() string {
 	return `FROM ` + l.iterations.QualifiedName + ` ` + iterationAlias
 }
 
-// substituteNames replaces the variables in root. A name that also denotes a column of target, which may be nil, is an obstacle.
+// substituteNames replaces the variables in root. A name that also denotes a column of target, which may be nil, is a restriction.
 func (s *loopScope) substituteNames(root *pg.Node, target *table, alias string) (err error) {
 	if countNodes[*pg.SubLink](root)+countNodes[*pg.A_Star](root)+countNodes[*pg.CollateClause](root)+countNodes[*pg.CurrentOfExpr](root) > 0 {
-		return newLoopObstacle("has a subquery, *, COLLATE or CURRENT OF in its body")
+		return newLoopRestriction("has a subquery, *, COLLATE or CURRENT OF in its body")
 	}
 	syntax.Replace(root, func(reference *pg.Node) *pg.Node {
 		fields := syntax.GetNames(reference.GetColumnRef().GetFields())
@@ -267,7 +267,7 @@ func (s *loopScope) substituteNames(root *pg.Node, target *table, alias string) 
 			return nil
 		}
 		if strings.Count(name, ".") != len(fields)-1 || (target != nil && (fields[0] == alias || target.FindColumn(name) >= 0)) {
-			err = newLoopObstacle("has the name %s, which can denote a variable or a column", name)
+			err = newLoopRestriction("has the name %s, which can denote a variable or a column", name)
 		}
 		if s.values[name] == undefinedValue {
 			err = errVariableAfterLoop
@@ -301,7 +301,7 @@ func (l *loop) bindScalarStatement(ctx context.Context, sql string) (*relational
 	}
 	for _, called := range bound.Functions {
 		if called.Kind != "f" || called.ReturnsSet || (called.IsOperatorOrCast && !called.IsBuiltIn) {
-			return nil, newLoopObstacle("calls %s, which is an aggregate, returns a set, or implements an operator or a cast", called.Name)
+			return nil, newLoopRestriction("calls %s, which is an aggregate, returns a set, or implements an operator or a cast", called.Name)
 		}
 	}
 	return bound, nil
@@ -318,7 +318,7 @@ func (l *loop) assignExpression(ctx context.Context, scope *loopScope, names []s
 // assignValues sets the variables in names to values, which are expressions on l.iterations.
 func (l *loop) assignValues(ctx context.Context, scope *loopScope, names, values []string) error {
 	if len(names) != len(values) {
-		return newLoopObstacle("assigns %d values to %d variables", len(values), len(names))
+		return newLoopRestriction("assigns %d values to %d variables", len(values), len(names))
 	}
 	targets := append([]string{iterationAlias + ".*"}, values...)
 	return l.assignColumns(ctx, scope, names, "", `SELECT `+strings.Join(targets, ", ")+` `+l.formatFrom())
@@ -331,7 +331,7 @@ func (l *loop) assignColumns(ctx context.Context, scope *loopScope, names []stri
 	for index, column := range listValueColumns(len(definitions), len(definitions)+len(names)) {
 		name := names[index]
 		if scope.typeNames[name] == "" || (l.callDepth == 0 && slices.Contains(scope.readNames, name)) {
-			return newLoopObstacle("assigns %s, which is a record or keeps its value between iterations", name)
+			return newLoopRestriction("assigns %s, which is a record or keeps its value between iterations", name)
 		}
 		definitions = append(definitions, column+" "+scope.typeNames[name])
 		scope.values[name] = formatIterationColumn(column)
@@ -351,13 +351,13 @@ func (l *loop) assignColumns(ctx context.Context, scope *loopScope, names []stri
 // checkIndependence enforces rules 1, 2 and 4 for what the statements of the body set off.
 func (l *loop) checkIndependence() error {
 	if len(l.TableNames) > 0 || l.ReadsClock || l.stepTraits.UsesSequences {
-		return newLoopObstacle("or an earlier statement calls a function that reads a table, a clock or a sequence")
+		return newLoopRestriction("or an earlier statement calls a function that reads a table, a clock or a sequence")
 	}
 	for _, written := range l.writtenTables {
 		for _, key := range written.facts.ForeignKeys {
 			if slices.ContainsFunc(l.writtenTables, func(parent *table) bool { return parent.OID == key.ParentOID && len(parent.fragments) > 0 }) &&
 				slices.ContainsFunc(l.writtenTables, func(child *table) bool { return child.OID == key.ChildOID }) {
-				return newLoopObstacle("inserts rows that its other rows can reference")
+				return newLoopRestriction("inserts rows that its other rows can reference")
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -44,7 +44,7 @@ func (l *loop) addCall(ctx context.Context, caller *loopScope, query string) err
 	targets := node.GetSelectStmt().GetTargetList()
 	if len(targets) != 1 || targets[0].GetResTarget().Val.GetFuncCall() == nil || l.callDepth == maxCallDepth ||
 		parts.formatStatement(node) != parts.formatQuery(&pg.SelectStmt{TargetList: targets}) {
-		return newLoopObstacle("has a PERFORM that is not one call of a function, or nests more than %d calls", maxCallDepth)
+		return newLoopRestriction("has a PERFORM that is not one call of a function, or nests more than %d calls", maxCallDepth)
 	}
 	err := caller.substituteNames(node, nil, "")
 	if err != nil {
@@ -77,7 +77,7 @@ func (l *loop) addCall(ctx context.Context, caller *loopScope, query string) err
 func (l *loop) loadFunction(ctx context.Context, call *pg.FuncCall, functions []relational.Function) (*inlinedFunction, error) {
 	_, name := syntax.SplitName(call.GetFuncname())
 	functions = slices.DeleteFunc(slices.Clone(functions), func(candidate relational.Function) bool { return candidate.Name != name })
-	rejection := newLoopObstacle("performs %s, which is not a plain VOLATILE function in PL/pgSQL, or does not get each argument by position", name)
+	rejection := newLoopRestriction("performs %s, which is not a plain VOLATILE function in PL/pgSQL, or does not get each argument by position", name)
 	if len(functions) != 1 || functions[0].Language != "plpgsql" || functions[0].Definition == "" || countNodes[*pg.NamedArgExpr](call) > 0 {
 		return nil, rejection
 	}
@@ -103,7 +103,7 @@ func (l *loop) loadFunction(ctx context.Context, call *pg.FuncCall, functions []
 	if err != nil || json.Unmarshal([]byte(text), &trees) != nil || procedure.HasHiddenAssignments || procedure.HasExceptionHandler ||
 		strings.Contains(source, "#") || strings.Contains(source, "<<") || strings.Contains(strings.ToLower(source), "collate") ||
 		!strings.Contains(functions[0].Definition, source) {
-		return nil, newLoopObstacle("performs %s, which has an exception handler, a label, an alias, a compiler option or COLLATE", name)
+		return nil, newLoopRestriction("performs %s, which has an exception handler, a label, an alias, a compiler option or COLLATE", name)
 	}
 	called.variables = trees[0].getFields().Datums[len(call.Args)+1:]
 	called.statements = trees[0].getFields().Action.getFields().Body
@@ -134,7 +134,7 @@ func (l *loop) addFunctionBody(ctx context.Context, called *inlinedFunction, arg
 		return kind == "return"
 	})
 	if returnIndex < 0 || slices.Contains(called.parameterNames, "found") {
-		return newLoopObstacle("performs %s, which does not end with RETURN or has a parameter named found", called.name)
+		return newLoopRestriction("performs %s, which does not end with RETURN or has a parameter named found", called.name)
 	}
 	err = l.addBody(ctx, scope, called.statements[:returnIndex])
 	if err != nil || called.resultType == "void" {
@@ -143,7 +143,7 @@ func (l *loop) addFunctionBody(ctx context.Context, called *inlinedFunction, arg
 	// The result is discarded, but an error of its expression is not.
 	result := called.statements[returnIndex].getFields().Expression
 	if result == nil {
-		return newLoopObstacle("performs %s, whose result pgland cannot analyse", called.name)
+		return newLoopRestriction("performs %s, whose result pgland cannot analyse", called.name)
 	}
 	scope.typeNames[""] = called.resultType
 	value, err := l.substituteExpression(ctx, scope, result.getSQL())
@@ -160,7 +160,7 @@ func (l *loop) declareFunctionVariable(ctx context.Context, scope *loopScope, da
 		return nil
 	}
 	if kind != "var" || variable.IsNotNull || scope.values[variable.Name] != "" || syntax.ParseExpression("CAST(NULL AS "+typeName+")") == nil {
-		return newLoopObstacle("performs a function with a variable that is a record, NOT NULL, declared with %%TYPE, or declared twice")
+		return newLoopRestriction("performs a function with a variable that is a record, NOT NULL, declared with %%TYPE, or declared twice")
 	}
 	// A domain can reject the initial NULL.
 	var isDomain bool
@@ -169,7 +169,7 @@ func (l *loop) declareFunctionVariable(ctx context.Context, scope *loopScope, da
 		return err
 	}
 	if isDomain {
-		return newLoopObstacle("performs a function with a variable of the domain %s", typeName)
+		return newLoopRestriction("performs a function with a variable of the domain %s", typeName)
 	}
 	scope.typeNames[variable.Name] = typeName
 	if variable.Default != nil {
@@ -204,7 +204,7 @@ func (p *planner) formatCallLoop(ctx context.Context, sql string) (string, error
 		return "", err
 	}
 	_, err = p.routines.InspectStatement(ctx, bound)
-	if _, isObstacle := errors.AsType[*obstacle.Error](err); !isObstacle {
+	if _, isRestriction := errors.AsType[*unsupported.Error](err); !isRestriction {
 		return "", err
 	}
 	rows.TargetList = nil

@@ -94,7 +94,7 @@ func TestLoopIsNotSwappedAfterAWriteThatBreaksItsGuard(t *testing.T) {
 	}
 }
 
-func TestLoopWhoseIterationsCanInteractIsAnObstacle(t *testing.T) {
+func TestLoopWhoseIterationsCanInteractIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: walletsSQL + `
 		CREATE FUNCTION get_total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(balance)::bigint FROM wallets';
 		CREATE FUNCTION post_as_owner(target_id bigint) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN PERFORM post_entry(target_id, 1); END';
@@ -121,8 +121,8 @@ func TestLoopWhoseIterationsCanInteractIsAnObstacle(t *testing.T) {
 	} {
 		rehearsed := f.rehearse(`DO $$DECLARE w record; total bigint := 0; BEGIN
 			FOR w IN SELECT id FROM wallets WHERE id < 9 ORDER BY id LOOP ` + test.body + `; END LOOP; END$$`)
-		require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, test.body)
-		assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, test.cause, test.body)
+		require.NotNil(t, rehearsed.Evidence.Shadow.Restriction, test.body)
+		assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, test.cause, test.body)
 	}
 }
 

@@ -29,7 +29,7 @@ func (l *loop) addWriteOfBody(ctx context.Context, scope *loopScope, fields bloc
 		insert.OnConflictClause == nil && len(insert.ReturningList) == 0 && len(insert.Cols) > 0 && insert.Override == pg.OverridingKind_OVERRIDING_NOT_SET
 	isPlainUpdate := node.GetUpdateStmt() != nil && len(node.GetUpdateStmt().FromClause) == 0
 	if (!isPlainInsert && !isPlainUpdate) || *getClauses(node).with != nil {
-		return newLoopObstacle("has SQL other than an UPDATE of one table, or an INSERT of one row of VALUES with a column list")
+		return newLoopRestriction("has SQL other than an UPDATE of one table, or an INSERT of one row of VALUES with a column list")
 	}
 	target, err := l.addWrittenTable(ctx, node)
 	if err != nil {
@@ -65,7 +65,7 @@ func (l *loop) addWrittenTable(ctx context.Context, node *pg.Node) (*table, erro
 		return nil, err
 	}
 	if slices.Contains(l.writtenTables, target) {
-		return nil, newLoopObstacle("writes %s twice in one iteration", target.QualifiedName)
+		return nil, newLoopRestriction("writes %s twice in one iteration", target.QualifiedName)
 	}
 	l.writtenTables = append(l.writtenTables, target)
 	writes := routine.Writes{Inserts: node.GetInsertStmt() != nil, Updates: node.GetUpdateStmt() != nil}
@@ -75,12 +75,12 @@ func (l *loop) addWrittenTable(ctx context.Context, node *pg.Node) (*table, erro
 	if slices.ContainsFunc(target.facts.Indexes, func(index indexFacts) bool {
 		return index.IsUnique && target.includesColumn(writes.AssignedColumns, index.Columns)
 	}) {
-		return nil, newLoopObstacle("sets a unique column of %s", target.QualifiedName)
+		return nil, newLoopRestriction("sets a unique column of %s", target.QualifiedName)
 	}
 	triggers, err := l.inspectTriggers(ctx, target, l.program.Catalog.ListLeaves(target.OID), writes)
 	for _, trigger := range triggers {
 		if len(trigger.Inserts)+len(trigger.Actions)+len(trigger.Queries) > 0 || trigger.GeneratesValues || trigger.CanSkipRow {
-			return nil, newLoopObstacle("fires trigger %s, which uses a table, generates values or can skip a row", trigger.Name)
+			return nil, newLoopRestriction("fires trigger %s, which uses a table, generates values or can skip a row", trigger.Name)
 		}
 	}
 	return target, err
@@ -91,7 +91,7 @@ func (l *loop) addUpdateOfIterations(ctx context.Context, scope *loopScope, node
 	update := node.GetUpdateStmt()
 	var variables blockNode
 	if (into != nil && json.Unmarshal(into, &variables) != nil) || len(variables.getFields().Fields) != len(update.ReturningList) {
-		return newLoopObstacle("has a RETURNING list without one scalar variable for each value")
+		return newLoopRestriction("has a RETURNING list without one scalar variable for each value")
 	}
 	err := scope.substituteNames(node, target, getAlias(update.Relation))
 	if err != nil {
@@ -162,7 +162,7 @@ func (l *loop) findKeyColumns(update *pg.UpdateStmt, target *table) ([]string, e
 		}
 	}
 	if len(columns) == 0 || slices.Contains(columns, "") {
-		return nil, newLoopObstacle("updates %s without equating its key with variables of the iteration", target.QualifiedName)
+		return nil, newLoopRestriction("updates %s without equating its key with variables of the iteration", target.QualifiedName)
 	}
 	return columns, nil
 }
@@ -178,7 +178,7 @@ func (l *loop) addInsertOfIterations(ctx context.Context, insert *pg.InsertStmt)
 	node := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}
 	values := insert.SelectStmt.GetSelectStmt().ValuesLists[0].GetList().Items
 	if countNodes[*pg.SetToDefault](insert) > 0 {
-		return newLoopObstacle("has DEFAULT in VALUES")
+		return newLoopRestriction("has DEFAULT in VALUES")
 	}
 	var parts printer
 	var targets []string

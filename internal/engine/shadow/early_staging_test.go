@@ -16,12 +16,12 @@ func TestEarlyStagingCountsOnlyUnderTheFinalPlan(t *testing.T) {
 	f := newFixture(t, `CREATE SEQUENCE risks`)
 	const update = `UPDATE customers SET risk = risk + 1;`
 	for _, test := range []struct {
-		source                string
-		offset                int64
-		isStaged, hasObstacle bool
+		source                   string
+		offset                   int64
+		isStaged, hasRestriction bool
 	}{
 		{source: update, isStaged: true},
-		{source: update, offset: 1, isStaged: true, hasObstacle: true},
+		{source: update, offset: 1, isStaged: true, hasRestriction: true},
 		{source: update + "\n-- pgland:check fenced\nSELECT 1 WHERE false", offset: 1, isStaged: true},
 		{source: `UPDATE customers SET risk = nextval('risks')`},
 	} {
@@ -42,6 +42,6 @@ func TestEarlyStagingCountsOnlyUnderTheFinalPlan(t *testing.T) {
 		})
 		whole.Close()
 		require.NoError(t, err)
-		assert.Equal(t, test.hasObstacle, rehearsed.Evidence.Shadow.Obstacle != nil, "%s: %v", test.source, rehearsed.Evidence.Shadow.Obstacle)
+		assert.Equal(t, test.hasRestriction, rehearsed.Evidence.Shadow.Restriction != nil, "%s: %v", test.source, rehearsed.Evidence.Shadow.Restriction)
 	}
 }

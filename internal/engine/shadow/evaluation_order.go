@@ -7,8 +7,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -54,7 +54,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 			return true
 		})
 		if readsOrderedTable && syntax.Contains(node, inspector.dependsOnInputOrder) {
-			return obstacle.New("Repeat ORDER BY in that query.", "its result can depend on the order of an earlier ORDER BY")
+			return unsupported.New("Repeat ORDER BY in that query.", "its result can depend on the order of an earlier ORDER BY")
 		}
 	}
 	return nil

@@ -48,23 +48,23 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 		CREATE TRIGGER added AFTER INSERT ON unchecked_entries FOR EACH ROW EXECUTE FUNCTION add_unchecked();
 		CREATE TRIGGER added AFTER INSERT ON forwarded_entries FOR EACH ROW EXECUTE FUNCTION forward_entry();
 		CREATE TRIGGER numbered BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION assign_number(); DELETE FROM items WHERE id > 200;`})
-	const sortedObstacle, triggerObstacle = "the order of an earlier ORDER BY", "can depend on the order of"
-	for change, expectedObstacle := range map[string]string{
-		sortSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                        sortedObstacle,
-		sortSQL + updateSQL + `(SELECT id FROM (SELECT id, row_number() OVER () AS n FROM sorted) q WHERE n < 9)`:       sortedObstacle,
-		sortSQL + updateSQL + `(SELECT DISTINCT ON (value / 10) id FROM sorted)`:                                        sortedObstacle,
-		sortSQL + updateSQL + `(SELECT (array_agg(id))[1] FROM sorted)`:                                                 sortedObstacle,
-		sortSQL + updateSQL + `(SELECT array_position(ARRAY(SELECT id FROM sorted), 5))`:                                sortedObstacle,
-		sortSQL + `CREATE TEMP VIEW top AS SELECT id FROM sorted LIMIT 5;` + updateSQL + `(TABLE top)`:                  sortedObstacle,
-		sortSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                     sortedObstacle,
-		`INSERT INTO checked_entries SELECT id FROM items ORDER BY value`:                                               triggerObstacle,
-		`INSERT INTO forwarded_entries SELECT id FROM items ORDER BY value`:                                             triggerObstacle,
-		incrementSQL + `INSERT INTO checked_entries VALUES (9), (-5)`:                                                   triggerObstacle,
-		windowSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                      sortedObstacle,
-		windowSQL + `CREATE TEMP TABLE copied AS TABLE sorted;` + updateSQL + `(SELECT id FROM copied LIMIT 50)`:        sortedObstacle,
-		sortSQL + updateSQL + `(WITH chosen AS (TABLE sorted) SELECT id FROM chosen LIMIT 50)`:                          sortedObstacle,
-		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value))`:               sortedObstacle,
-		unionSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                       sortedObstacle,
+	const sortedRestriction, triggerRestriction = "the order of an earlier ORDER BY", "can depend on the order of"
+	for change, expectedRestriction := range map[string]string{
+		sortSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                        sortedRestriction,
+		sortSQL + updateSQL + `(SELECT id FROM (SELECT id, row_number() OVER () AS n FROM sorted) q WHERE n < 9)`:       sortedRestriction,
+		sortSQL + updateSQL + `(SELECT DISTINCT ON (value / 10) id FROM sorted)`:                                        sortedRestriction,
+		sortSQL + updateSQL + `(SELECT (array_agg(id))[1] FROM sorted)`:                                                 sortedRestriction,
+		sortSQL + updateSQL + `(SELECT array_position(ARRAY(SELECT id FROM sorted), 5))`:                                sortedRestriction,
+		sortSQL + `CREATE TEMP VIEW top AS SELECT id FROM sorted LIMIT 5;` + updateSQL + `(TABLE top)`:                  sortedRestriction,
+		sortSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                     sortedRestriction,
+		`INSERT INTO checked_entries SELECT id FROM items ORDER BY value`:                                               triggerRestriction,
+		`INSERT INTO forwarded_entries SELECT id FROM items ORDER BY value`:                                             triggerRestriction,
+		incrementSQL + `INSERT INTO checked_entries VALUES (9), (-5)`:                                                   triggerRestriction,
+		windowSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                      sortedRestriction,
+		windowSQL + `CREATE TEMP TABLE copied AS TABLE sorted;` + updateSQL + `(SELECT id FROM copied LIMIT 50)`:        sortedRestriction,
+		sortSQL + updateSQL + `(WITH chosen AS (TABLE sorted) SELECT id FROM chosen LIMIT 50)`:                          sortedRestriction,
+		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value))`:               sortedRestriction,
+		unionSQL + updateSQL + `(SELECT id FROM sorted LIMIT 50)`:                                                       sortedRestriction,
 		unionSQL + updateSQL + `(SELECT id FROM sorted)`:                                                                "",
 		windowSQL + `INSERT INTO invoices (id) SELECT id FROM sorted`:                                                   "",
 		sortSQL + updateSQL + `(SELECT row_number() OVER w FROM sorted WINDOW w AS (PARTITION BY value ORDER BY id))`:   "",
@@ -80,11 +80,11 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 		`INSERT INTO unchecked_entries SELECT id FROM items ORDER BY value`:                                             "",
 		incrementSQL + `INSERT INTO checked_entries VALUES (9); INSERT INTO unchecked_entries VALUES (9), (-5), (1)`:    "",
 	} {
-		obstacle := f.rehearse(change).Evidence.Shadow.Obstacle
-		if expectedObstacle == "" {
-			assert.Nil(t, obstacle, change)
-		} else if assert.NotNil(t, obstacle, change) {
-			assert.Contains(t, obstacle.Message, expectedObstacle, change)
+		restriction := f.rehearse(change).Evidence.Shadow.Restriction
+		if expectedRestriction == "" {
+			assert.Nil(t, restriction, change)
+		} else if assert.NotNil(t, restriction, change) {
+			assert.Contains(t, restriction.Message, expectedRestriction, change)
 		}
 	}
 }

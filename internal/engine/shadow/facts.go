@@ -9,8 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 )
@@ -28,7 +28,7 @@ type tableFacts struct {
 	Triggers         []routine.TriggerRecord `json:"triggers"`
 	PartitionColumns []string                `json:"partition_columns"`
 	CanInsert        bool                    `json:"can_insert"`
-	Obstacle         string                  `json:"obstacle"`
+	Restriction      string                  `json:"restriction"`
 }
 
 type leafFacts struct {
@@ -36,8 +36,8 @@ type leafFacts struct {
 	Condition string `json:"condition"`
 	ByteCount int64  `json:"byte_count"`
 	RowCount  int64  `json:"row_count"`
-	// Obstacle says why the leaf cannot be swapped.
-	Obstacle string `json:"obstacle"`
+	// Restriction says why the leaf cannot be swapped.
+	Restriction string `json:"restriction"`
 }
 
 type columnFacts struct {
@@ -67,7 +67,7 @@ type constraintFacts struct {
 	IsValid bool   `json:"is_valid"`
 }
 
-// addTable inspects t, unless p has it. It returns an *obstacle.Error if t's definition keeps it from being staged.
+// addTable inspects t, unless p has it. It returns an *unsupported.Error if t's definition keeps it from being staged.
 func (p *planner) addTable(ctx context.Context, t *table) error {
 	if slices.Contains(p.tables, t) {
 		return nil
@@ -83,21 +83,21 @@ func (p *planner) addTable(ctx context.Context, t *table) error {
 		return fmt.Errorf("inspect table %s: %w", t.QualifiedName, err)
 	}
 	if len(p.program.Catalog.ListLeaves(t.OID)) == 0 {
-		return obstacle.New("Create a partition.", "table %s has no partition", t.QualifiedName)
+		return unsupported.New("Create a partition.", "table %s has no partition", t.QualifiedName)
 	}
-	if t.facts.Obstacle != "" {
-		return obstacle.New(obstacle.UseRanges, "table %s cannot be copied: %s", t.QualifiedName, t.facts.Obstacle)
+	if t.facts.Restriction != "" {
+		return unsupported.New(unsupported.UseRanges, "table %s cannot be copied: %s", t.QualifiedName, t.facts.Restriction)
 	}
 	return nil
 }
 
-// requireKey returns an *obstacle.Error unless t's own rows can be staged by key.
+// requireKey returns an *unsupported.Error unless t's own rows can be staged by key.
 func (t *table) requireKey() error {
 	if len(t.Key) == 0 {
-		return obstacle.New("Add a primary key.", "table %s has no key", t.QualifiedName)
+		return unsupported.New("Add a primary key.", "table %s has no key", t.QualifiedName)
 	}
 	if t.getKeyIndex() == nil || slices.ContainsFunc(t.Key, func(column string) bool { return t.facts.Columns[column].Generation != "" }) {
-		return obstacle.New("Add a plain primary key.", "the key of %s is generated, or has its own operator class or collation", t.QualifiedName)
+		return unsupported.New("Add a plain primary key.", "the key of %s is generated, or has its own operator class or collation", t.QualifiedName)
 	}
 	return nil
 }
@@ -167,9 +167,9 @@ func (p *planner) completeTable(ctx context.Context, t *table) (err error) {
 
 func (t *table) requireSwappable() error {
 	for _, leaf := range t.leaves {
-		cause := t.facts.Leaves[leaf.OID].Obstacle
+		cause := t.facts.Leaves[leaf.OID].Restriction
 		if cause != "" {
-			return obstacle.New(obstacle.UseRanges, "table %s cannot be swapped: %s", leaf.QualifiedName, cause)
+			return unsupported.New(unsupported.UseRanges, "table %s cannot be swapped: %s", leaf.QualifiedName, cause)
 		}
 	}
 	return t.requireKey()

@@ -24,7 +24,7 @@ SELECT json_build_object(
         'byte_count', pg_total_relation_size(c.oid),
         -- A table that was never analysed is assumed to have 60 rows on a page.
         'row_count', (pg_relation_size(c.oid) / 8192 * CASE WHEN c.relpages > 0 AND c.reltuples > 0 THEN c.reltuples / c.relpages ELSE 60 END)::bigint,
-        'obstacle', pgland_shadow.find_obstacle(c.oid, current_user)))
+        'restriction', pgland_shadow.find_restriction(c.oid, current_user)))
     FROM tree JOIN pg_class c USING (oid) WHERE isleaf),
   'columns', (
     SELECT json_object_agg(attname, json_build_object(
@@ -107,7 +107,7 @@ SELECT json_build_object(
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)),
   'partition_columns', ARRAY(SELECT DISTINCT attname FROM columns JOIN pg_partitioned_table ON partrelid = attrelid AND attnum = ANY (partattrs)),
   'can_insert', has_table_privilege($1::oid, 'INSERT'),
-  'obstacle', coalesce(
+  'restriction', coalesce(
     (SELECT format('role "%s" cannot read all of it', current_user) WHERE NOT has_table_privilege($1::oid, 'SELECT')),
     (SELECT format('its partitions generate column %I differently', attname) FROM columns JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      WHERE attgenerated <> '' GROUP BY attname HAVING count(DISTINCT pg_get_expr(adbin, adrelid)) > 1 LIMIT 1),

@@ -196,7 +196,7 @@ func TestFencedStepMustNotReadAStagedTable(t *testing.T) {
 func TestDiskLimitIsCheckedFirst(t *testing.T) {
 	f := newFixture(t, "")
 	f.config.MaxCopyGigabytes = 0.0001
-	assert.Contains(t, f.rehearse(addPoint).Evidence.Shadow.Obstacle.Message, "the limit is 0.0001 GB")
+	assert.Contains(t, f.rehearse(addPoint).Evidence.Shadow.Restriction.Message, "the limit is 0.0001 GB")
 }
 
 func TestStagingLeavesFreeSpaceOnEveryNode(t *testing.T) {

@@ -75,7 +75,7 @@ func (p *planner) addInsertedRows(ctx context.Context, t *table, owner *unit, li
 		return nil, err
 	}
 	for _, trigger := range added.triggers {
-		p.mirrorObstacle = "it fires an INSERT trigger"
+		p.mirrorRestriction = "it fires an INSERT trigger"
 		maps.DeleteFunc(added.liveColumns, func(name, _ string) bool { return slices.Contains(trigger.AssignedColumns, name) })
 	}
 	return added, p.addTriggers(ctx, piece{table: t, fragment: added}, added.triggers)

@@ -227,7 +227,7 @@ func (f *fixture) submit(source string) landing.Request {
 	ctx := f.t.Context()
 	rehearsed := f.rehearse(source)
 	require.Nil(f.t, rehearsed.FailedCheck)
-	require.Nil(f.t, rehearsed.Evidence.Shadow.Obstacle)
+	require.Nil(f.t, rehearsed.Evidence.Shadow.Restriction)
 	_, err := f.store.Submit(ctx, store.Submission{Submitter: "test", Role: installtest.AppRole, IdempotencyKey: pgtest.NewName("key"), Source: source})
 	require.NoError(f.t, err)
 	jobs, err := f.store.ClaimRehearsals(ctx, "server", nil, 1, time.Hour)

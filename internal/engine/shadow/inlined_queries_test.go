@@ -27,10 +27,10 @@ func TestInlinedQueryBesideAMaterializedOneSkipsExcludedRows(t *testing.T) {
 	}
 }
 
-func TestObstacleOfAMaterializedQueryInAViewSuggestsInlining(t *testing.T) {
+func TestRestrictionOfAMaterializedQueryInAViewSuggestsInlining(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL})
 	f.Exec(t, `CREATE VIEW rates AS WITH r AS MATERIALIZED (SELECT id, 10 / value AS factor FROM items) TABLE r; GRANT SELECT ON rates TO PUBLIC`)
-	refusal := f.rehearse(`UPDATE items SET note = note || factor FROM rates WHERE rates.id = items.id`).Evidence.Shadow.Obstacle
+	refusal := f.rehearse(`UPDATE items SET note = note || factor FROM rates WHERE rates.id = items.id`).Evidence.Shadow.Restriction
 	require.NotNil(t, refusal)
 	require.Contains(t, refusal.Hint, "NOT MATERIALIZED")
 }

@@ -7,8 +7,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -40,11 +40,11 @@ func (p *planner) addInsert(ctx context.Context, added write, target *table) err
 	case err != nil:
 		return err
 	case insert.Override == pg.OverridingKind_OVERRIDING_USER_VALUE:
-		return obstacle.New("Leave the identity column out of the INSERT.", "it has OVERRIDING USER VALUE")
+		return unsupported.New("Leave the identity column out of the INSERT.", "it has OVERRIDING USER VALUE")
 	case countNodes[*pg.RangeVar](insert) == 1:
 		return p.addConstantInsert(ctx, added, target, listedColumns)
 	case len(rows) > maxSplitRows:
-		return obstacle.New("Use INSERT ... SELECT with a join.", "its VALUES has subqueries and more than %d rows", maxSplitRows)
+		return unsupported.New("Use INSERT ... SELECT with a join.", "its VALUES has subqueries and more than %d rows", maxSplitRows)
 	case len(rows) == 0:
 		return p.addSelectedInsert(ctx, added, target, listedColumns)
 	}
@@ -144,9 +144,9 @@ func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *
 	analyzed.isIndivisible = generatesValues && analyzed.IsOrdered
 	switch {
 	case analyzed.isIndivisible && p.expected.getWrites(target.Table).Inserted > maxOrderedRows:
-		return obstacle.New(remedy, "it generates identifiers or other values for more than %d rows in the order of ORDER BY", maxOrderedRows)
+		return unsupported.New(remedy, "it generates identifiers or other values for more than %d rows in the order of ORDER BY", maxOrderedRows)
 	case generatesValues && readsOrderedRows && !analyzed.IsOrdered:
-		return obstacle.New(remedy, "it generates identifiers or other values in the order of an earlier ORDER BY")
+		return unsupported.New(remedy, "it generates identifiers or other values in the order of an earlier ORDER BY")
 	}
 	return nil
 }
@@ -177,7 +177,7 @@ func (p *planner) addPlacedInsert(ctx context.Context, placed placedWrite, trait
 // inspectInsert inspects the defaults that an insert into t may use.
 func (p *planner) inspectInsert(ctx context.Context, t *table, listedColumns []string, hasDefaultKeyword bool) error {
 	if !t.isLocal && (!t.facts.CanInsert || slices.ContainsFunc(t.facts.Indexes, func(index indexFacts) bool { return index.IsExclusion })) {
-		return obstacle.New(obstacle.UseRanges, "it inserts into %s, which has an exclusion constraint or only column privileges", t.QualifiedName)
+		return unsupported.New(unsupported.UseRanges, "it inserts into %s, which has an exclusion constraint or only column privileges", t.QualifiedName)
 	}
 	t.listedColumns = addDistinct(t.listedColumns, listedColumns...)
 	for _, name := range t.ListColumnNames() {
@@ -186,7 +186,7 @@ func (p *planner) inspectInsert(ctx context.Context, t *table, listedColumns []s
 			continue
 		}
 		if column.UnusableSequence != "" {
-			return obstacle.New("Grant the role USAGE on that sequence.", "the role cannot use sequence %s", column.UnusableSequence)
+			return unsupported.New("Grant the role USAGE on that sequence.", "the role cannot use sequence %s", column.UnusableSequence)
 		}
 		traits, err := p.routines.InspectDefault(ctx, column.Default)
 		if err != nil {
@@ -220,13 +220,13 @@ func (p *planner) addSequenceUses(owner *unit, traits routine.Traits, sequenceOI
 func (p *planner) checkSequenceOrder() error {
 	for _, first := range p.sequenceUses {
 		if first.oid == 0 && first.owner.isMirrored() {
-			p.mirrorObstacle = "it calls nextval elsewhere than as the default of an inserted row"
+			p.mirrorRestriction = "it calls nextval elsewhere than as the default of an inserted row"
 		}
 		for _, second := range p.sequenceUses {
 			isOneBatch := first.owner == second.owner && first.owner.hasOneKey()
 			isStagedInOrder := p.precedesRepairedValues(first, second) || p.precedesRepairedValues(second, first)
 			if first.position != second.position && !isOneBatch && !isStagedInOrder && (first.oid == second.oid || first.oid == 0) {
-				return obstacle.New("Insert those rows with one statement.", "several statements draw from one sequence, and their values would interleave")
+				return unsupported.New("Insert those rows with one statement.", "several statements draw from one sequence, and their values would interleave")
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -25,7 +25,7 @@ var localQuery string
 type localFacts struct {
 	Table       *catalog.Table `json:"table"`
 	Definitions []string       `json:"definitions"`
-	Obstacle    string         `json:"obstacle"`
+	Restriction string         `json:"restriction"`
 }
 
 // loadLocal describes the temporary table name, which has been created or altered.
@@ -37,13 +37,13 @@ func (p *planner) loadLocal(ctx context.Context, name string) (*table, error) {
 	}
 	local := p.locals[facts.Table.OID]
 	switch {
-	case facts.Obstacle != "":
-		return nil, obstacle.New("Simplify the table's definition.", "the temporary table %s has %s", name, facts.Obstacle)
+	case facts.Restriction != "":
+		return nil, unsupported.New("Simplify the table's definition.", "the temporary table %s has %s", name, facts.Restriction)
 	case local == nil:
 		local = &table{Table: facts.Table, isLocal: true, definitions: facts.Definitions}
 		p.locals[local.OID] = local
 	case !slices.Equal(local.Columns, facts.Table.Columns):
-		return nil, obstacle.New("Create the table with all its columns.", "it alters the columns of the temporary table %s", name)
+		return nil, unsupported.New("Create the table with all its columns.", "it alters the columns of the temporary table %s", name)
 	}
 	local.updateDefinitions(facts.Definitions)
 	return local, nil
@@ -102,7 +102,7 @@ func (p *planner) addDefinition(ctx context.Context, node *pg.Node) error {
 		return command.GetAlterTableCmd().Subtype != pg.AlterTableType_AT_AddConstraint
 	})
 	if changesRows {
-		return newCommandObstacle(sql)
+		return newCommandRestriction(sql)
 	}
 	_, err = p.connection.Exec(ctx, sql)
 	defined, hasTable := syntax.Unwrap(node).(interface{ GetRelation() *pg.RangeVar })
@@ -178,7 +178,7 @@ func (p *planner) addUniqueGuardsOf(ctx context.Context, local *table) error {
 			continue
 		}
 		if len(index.Entries) == 0 {
-			return obstacle.New("Use a plain unique index.", "a unique index of %s has NULLS NOT DISTINCT, or its own operator class", local.QualifiedName)
+			return unsupported.New("Use a plain unique index.", "a unique index of %s has NULLS NOT DISTINCT, or its own operator class", local.QualifiedName)
 		}
 		sql := fmt.Sprintf(`SELECT FROM %s WHERE %s GROUP BY %s HAVING pg_catalog.count(*) OPERATOR(pg_catalog.>) 1`, local.QualifiedName, index.formatHasEntry(), index.formatEntries())
 		err := p.addGuard(ctx, guard{sql, newDeclination("two rows that it inserts have the same values of %s", index.formatEntries())})

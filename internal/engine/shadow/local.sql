@@ -6,7 +6,7 @@ SELECT json_build_object(
   'definitions', ARRAY(
     SELECT concat(quote_ident(attname), ' ', format_type(atttypid, atttypmod), pgland_shadow.format_collation(attcollation), CASE WHEN attnotnull THEN ' NOT NULL' END)
     FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-  'obstacle', CASE
+  'restriction', CASE
     WHEN relkind <> 'r' OR relhassubclass OR relhasrules OR relhastriggers OR relrowsecurity OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid)
       THEN 'partitions, inheritance, a foreign key, a rule, a trigger or row security'
     WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped

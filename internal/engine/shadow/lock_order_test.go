@@ -105,7 +105,7 @@ func TestWorkUnderAnExplicitLockIsNotStaged(t *testing.T) {
 		update + `LOCK customers`:  true,
 		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) INSERT INTO ledger (account_id, amount) SELECT id, 0 FROM locked`: false,
 	} {
-		obstacle := f.rehearse(source).Evidence.Shadow.Obstacle
-		assert.Equal(t, isStaged, obstacle == nil, "%s: %v", source, obstacle)
+		restriction := f.rehearse(source).Evidence.Shadow.Restriction
+		assert.Equal(t, isStaged, restriction == nil, "%s: %v", source, restriction)
 	}
 }

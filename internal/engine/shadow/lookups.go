@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 )
@@ -151,7 +151,7 @@ func (p *planner) checkFunctionTables() error {
 	for _, oid := range p.functionTableOIDs {
 		t := p.findTable(oid)
 		if t != nil && t.isWritten() {
-			return obstacle.New(obstacle.UseBuiltIns, "a function or a trigger reads %s, which the proposal has changed", t.QualifiedName)
+			return unsupported.New(unsupported.UseBuiltIns, "a function or a trigger reads %s, which the proposal has changed", t.QualifiedName)
 		}
 	}
 	p.functionTableOIDs = nil
@@ -164,7 +164,7 @@ func (p *planner) checkLoggedTables(ctx context.Context) error {
 		WHERE oid = ANY ($1::oid[]) AND (relrowsecurity OR NOT has_table_privilege(oid, 'SELECT') OR (relkind = 'r' AND relhassubclass))`,
 		slices.Collect(maps.Keys(p.listLogs()))).Scan(&unreadable)
 	if unreadable != "" {
-		return obstacle.New(obstacle.UseRanges, "it depends on %s, which has row security or inheritance, or which the role cannot read", unreadable)
+		return unsupported.New(unsupported.UseRanges, "it depends on %s, which has row security or inheritance, or which the role cannot read", unreadable)
 	}
 	return err
 }

@@ -88,7 +88,7 @@ func TestTableWithoutRoomForAMarkerIsNotSwapped(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `DO $$BEGIN
 		EXECUTE (SELECT 'ALTER TABLE items ' || string_agg('ADD c' || i || ' int', ', ') FROM generate_series(4, 1600) i);
 		EXECUTE (SELECT 'ALTER TABLE items ' || string_agg('DROP c' || i, ', ') FROM generate_series(4, 1600) i); END$$;`})
-	assert.ErrorContains(t, f.rehearse(incrementSQL).Evidence.Shadow.Obstacle, "1600 columns")
+	assert.ErrorContains(t, f.rehearse(incrementSQL).Evidence.Shadow.Restriction, "1600 columns")
 }
 
 // LIKE copies the guard, which the cleanup must remove from the new table too.

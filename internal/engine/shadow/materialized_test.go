@@ -50,10 +50,10 @@ func TestFallibleMaterializedQueryCanBeStaged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startScenario(t, scenario{schema: itemsSQL})
-			require.Nil(t, f.rehearse(fmt.Sprintf(template, "NOT MATERIALIZED")).Evidence.Shadow.Obstacle)
-			obstacle := f.rehearse(fmt.Sprintf(template, "MATERIALIZED")).Evidence.Shadow.Obstacle
-			require.NotNil(t, obstacle)
-			require.Contains(t, obstacle.Message, "a materialized WITH query")
+			require.Nil(t, f.rehearse(fmt.Sprintf(template, "NOT MATERIALIZED")).Evidence.Shadow.Restriction)
+			restriction := f.rehearse(fmt.Sprintf(template, "MATERIALIZED")).Evidence.Shadow.Restriction
+			require.NotNil(t, restriction)
+			require.Contains(t, restriction.Message, "a materialized WITH query")
 			t.Skip("expected failure: the query can be staged only with NOT MATERIALIZED")
 		})
 	}

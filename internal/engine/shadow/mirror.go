@@ -39,8 +39,8 @@ const (
 	maxDifferingKeys = 2000
 	// A start reserves twice the sequence values that earlier ones took, within these bounds.
 	minReservedValues, maxReservedValues = 1 << 12, 1 << 19
-	// maxObstructedStarts is the number of tries to find the tables idle, if no write can be mirrored.
-	maxObstructedStarts = 10
+	// maxRestrictedStarts is the number of tries to find the tables idle, if no write can be mirrored.
+	maxRestrictedStarts = 10
 )
 
 // mirror is the state of a job's optional last phase, in which customers' own transactions
@@ -49,9 +49,9 @@ const (
 type mirror struct {
 	// isNeeded is true if the job does not swap without a running mirror.
 	isNeeded bool
-	// obstacle, if set, is why any write stops the mirror.
-	obstacle   string
-	startCount int
+	// restriction, if set, is why any write stops the mirror.
+	restriction string
+	startCount  int
 	// startSnapshot is job.repairedSnapshot from before the start. It is empty
 	// while the mirror is off.
 	startSnapshot string
@@ -101,14 +101,14 @@ func (j *job) enableMirror(ctx context.Context) error {
 	return nil
 }
 
-// createMirror creates the mirror's functions, or else sets its obstacle.
+// createMirror creates the mirror's functions, or else sets its restriction.
 func (j *job) createMirror(ctx context.Context) error {
-	j.mirror.obstacle = j.findMirrorObstacle()
-	if j.mirror.obstacle != "" {
+	j.mirror.restriction = j.findMirrorRestriction()
+	if j.mirror.restriction != "" {
 		return nil
 	}
 	var err error
-	if j.mirror.obstacle, err = j.findUnboundedLookup(ctx); err != nil || j.mirror.obstacle != "" {
+	if j.mirror.restriction, err = j.findUnboundedLookup(ctx); err != nil || j.mirror.restriction != "" {
 		return err
 	}
 	_, err = j.workers[0].GetConnection().Exec(ctx,
@@ -125,7 +125,7 @@ var lookupRowsQuery string
 
 // findUnboundedLookup describes a join that can read many rows for one key. No timer
 // can interrupt the mirror, and a trial does not find the key with the most rows.
-func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err error) {
+func (j *job) findUnboundedLookup(ctx context.Context) (restriction string, err error) {
 	for _, u := range j.units {
 		for _, read := range u.lookups {
 			if !u.isMirrored() || read.root == nil || read.joinColumns == nil {
@@ -142,9 +142,9 @@ func (j *job) findUnboundedLookup(ctx context.Context) (obstacle string, err err
 	return "", nil
 }
 
-// measureMirror runs the mirror for some rows of each table, and sets its obstacle if it is slow.
+// measureMirror runs the mirror for some rows of each table, and sets its restriction if it is slow.
 func (j *job) measureMirror(ctx context.Context) error {
-	if j.mirror.obstacle != "" {
+	if j.mirror.restriction != "" {
 		return nil
 	}
 	if err := j.reserveValues(ctx); err != nil {
@@ -159,9 +159,9 @@ func (j *job) measureMirror(ctx context.Context) error {
 			return fmt.Errorf("try the mirror: %w", err)
 		}
 		if fastest == math.MaxInt64 {
-			j.mirror.obstacle = "each of its trials failed on a row of " + t.QualifiedName
+			j.mirror.restriction = "each of its trials failed on a row of " + t.QualifiedName
 		} else if fastest > maxMirrorDuration {
-			j.mirror.obstacle = fmt.Sprintf("it takes %s for one row of %s, and the limit in a customer's transaction is %s",
+			j.mirror.restriction = fmt.Sprintf("it takes %s for one row of %s, and the limit in a customer's transaction is %s",
 				fastest.Round(100*time.Microsecond), t.QualifiedName, maxMirrorDuration)
 		}
 	}
@@ -239,7 +239,7 @@ func (j *job) reserveValues(ctx context.Context) error {
 			sequenceOIDs = append(sequenceOIDs, u.fragments[index].table.sequenceOIDs...)
 		}
 	}
-	if len(sequenceOIDs) == 0 || j.mirror.obstacle != "" {
+	if len(sequenceOIDs) == 0 || j.mirror.restriction != "" {
 		return nil
 	}
 	batch := j.beginBatch()
@@ -273,10 +273,10 @@ func (j *job) checkMirror(ctx context.Context) error {
 	switch {
 	case sqlstate.GetCode(err) != pgerrcode.LockNotAvailable:
 		return err
-	case j.mirror.obstacle != "" && j.mirror.startCount >= maxObstructedStarts:
+	case j.mirror.restriction != "" && j.mirror.startCount >= maxRestrictedStarts:
 		return &model.Refusal{
 			Reason: model.ReasonUnsupported, Hint: "Add an index for its joins, compute expensive values with an earlier proposal, or submit it when the table is idle.",
-			Message: "the change cannot be staged while customers write its tables, because " + j.mirror.obstacle,
+			Message: "the change cannot be staged while customers write its tables, because " + j.mirror.restriction,
 		}
 	}
 	return errors.Join(newLockContention(databaseError.Message), j.stopMirror(ctx))

@@ -25,8 +25,8 @@ func getMirrorName(jobID int64, rootOID uint32) string {
 	return fmt.Sprintf("%s.mirror_%d", getMirrorSchema(jobID), rootOID)
 }
 
-// findMirrorObstacle says why a customer's transaction cannot stage all that its write changes, or returns "".
-func (p *plan) findMirrorObstacle() string {
+// findMirrorRestriction says why a customer's transaction cannot stage all that its write changes, or returns "".
+func (p *plan) findMirrorRestriction() string {
 	for _, u := range p.units {
 		switch {
 		case !u.isMirrored():
@@ -36,7 +36,7 @@ func (p *plan) findMirrorObstacle() string {
 			return "it writes rows that depend on other changed rows of " + u.description
 		}
 	}
-	return p.mirrorObstacle
+	return p.mirrorRestriction
 }
 
 // getDeletedFrom returns the table whose deleted rows d has for a foreign key's action, or nil.

@@ -14,7 +14,7 @@ func TestStagingFiresNoEventTrigger(t *testing.T) {
 	f.requireLanded(f.stage(f.submit(`INSERT INTO ledger (account_id, amount) VALUES (1, 0);` + update)))
 	f.waitForCleanup()
 	assert.Empty(t, f.queryText(`SELECT array_agg(tag) FROM ddl_log`))
-	assert.NotNil(t, f.rehearse(`CREATE TEMP TABLE unused (id int);`+update).Evidence.Shadow.Obstacle, "the file's own DDL must fire the event trigger")
+	assert.NotNil(t, f.rehearse(`CREATE TEMP TABLE unused (id int);`+update).Evidence.Shadow.Restriction, "the file's own DDL must fire the event trigger")
 }
 
 func TestTriggerThatReadsXminIsNotStaged(t *testing.T) {
@@ -27,7 +27,7 @@ func TestTriggerThatReadsXminIsNotStaged(t *testing.T) {
 		`WHEN (OLD.xmin::text::bigint > 2) EXECUTE FUNCTION count_version()`: false,
 	} {
 		f.write(`CREATE OR REPLACE TRIGGER count_version BEFORE UPDATE ON customers FOR EACH ROW ` + action)
-		obstacle := f.rehearse(`UPDATE customers SET risk = risk + 1`).Evidence.Shadow.Obstacle
-		assert.Equal(t, isStaged, obstacle == nil, "%s: %v", action, obstacle)
+		restriction := f.rehearse(`UPDATE customers SET risk = risk + 1`).Evidence.Shadow.Restriction
+		assert.Equal(t, isStaged, restriction == nil, "%s: %v", action, restriction)
 	}
 }

@@ -15,7 +15,7 @@ import (
 func TestOverwriteGuaranteeUnderShadow(t *testing.T) {
 	f := newFixture(t, overwritetest.SchemaSQL)
 	plan := overwritetest.Plan{Forms: overwritetest.PlainForms, NeedsKey: true, DefaultCaseCount: 16, Land: func(current overwritetest.Case) error {
-		if f.rehearse(current.Source).Evidence.Shadow.Obstacle != nil {
+		if f.rehearse(current.Source).Evidence.Shadow.Restriction != nil {
 			return overwritetest.ErrNotApplicable
 		}
 		request := f.submit(current.Source)

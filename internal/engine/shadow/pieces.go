@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -27,7 +27,7 @@ func (p *planner) listPieces(read *relational.Read) ([]piece, error) {
 	if read.Kind == relational.InputTemporary {
 		local := p.locals[read.OID]
 		if local == nil {
-			return nil, obstacle.New("Store that query's result in a temporary table first.", "it reads an aggregate or a LIMIT in several subqueries")
+			return nil, unsupported.New("Store that query's result in a temporary table first.", "it reads an aggregate or a LIMIT in several subqueries")
 		}
 		return p.listTablePieces(local, "")
 	}
@@ -36,7 +36,7 @@ func (p *planner) listPieces(read *relational.Read) ([]piece, error) {
 	case err != nil:
 		return nil, err
 	case read.ExcludesChildren():
-		return nil, obstacle.New("Remove ONLY.", "it uses ONLY for %s", read.Name)
+		return nil, unsupported.New("Remove ONLY.", "it uses ONLY for %s", read.Name)
 	case read.Kind == relational.InputTable:
 		return p.listTablePieces(t, relationWork)
 	case read.Kind == relational.InputOldImage && t.isModified():
@@ -61,14 +61,14 @@ func (p *planner) listTablePieces(t *table, relation string) ([]piece, error) {
 			pieces = append(pieces, piece{table: t, fragment: added})
 		}
 		if isEarlier && !t.isIntermediate && added.lastPosition == p.getPosition() {
-			return nil, newRereadObstacle(t)
+			return nil, newRereadRestriction(t)
 		}
 	}
 	return pieces, nil
 }
 
-func newRereadObstacle(t *table) error {
-	return obstacle.New("Write separate statements.", "it both writes and reads %s, which an earlier statement has written too", t.QualifiedName)
+func newRereadRestriction(t *table) error {
+	return unsupported.New("Write separate statements.", "it both writes and reads %s, which an earlier statement has written too", t.QualifiedName)
 }
 
 // resolveTable returns the permanent table with the given OID. It is not in p.tables unless it was inspected.
@@ -78,13 +78,13 @@ func (p *planner) resolveTable(oid uint32, name string) (*table, error) {
 	case p.findTable(oid) != nil:
 		return p.findTable(oid), nil
 	case root == nil || (root.Kind != catalog.KindOrdinary && root.Kind != catalog.KindPartitioned):
-		return nil, obstacle.New("Name the underlying tables.", "%s is a view, or a foreign or system table", name)
+		return nil, unsupported.New("Name the underlying tables.", "%s is a view, or a foreign or system table", name)
 	case root.HasRowSecurity:
-		return nil, obstacle.New(obstacle.UseRanges, "table %s has row security", root.QualifiedName)
+		return nil, unsupported.New(unsupported.UseRanges, "table %s has row security", root.QualifiedName)
 	case root.OID != root.RootOID:
-		return nil, obstacle.New("Name the partitioned table, with a condition on its partition key.", "it names the partition %s", root.QualifiedName)
+		return nil, unsupported.New("Name the partitioned table, with a condition on its partition key.", "it names the partition %s", root.QualifiedName)
 	case root.Kind == catalog.KindOrdinary && len(root.ChildOIDs) > 0:
-		return nil, obstacle.New("Use declarative partitioning.", "table %s is part of an inheritance tree", root.QualifiedName)
+		return nil, unsupported.New("Use declarative partitioning.", "table %s is part of an inheritance tree", root.QualifiedName)
 	}
 	return &table{Table: root}, nil
 }
@@ -149,7 +149,7 @@ func (p *planner) stagePiece(ctx context.Context, staged piece, columns []string
 		return staged.fragment.owner, nil
 	}
 	if !isTarget && p.isBeingWritten(staged) {
-		return nil, newRereadObstacle(t)
+		return nil, newRereadRestriction(t)
 	}
 	if staged.relation == relationOld {
 		t.oldColumns = addDistinct(t.oldColumns, columns...)

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 )
 
@@ -139,7 +139,7 @@ func (p *planner) place(ctx context.Context, analyzed *analyzedSQL) ([]*placemen
 		return nil, err
 	}
 	if analyzed.HasArbitraryRows() {
-		return nil, obstacle.New("Add ORDER BY.", "a subquery has LIMIT or OFFSET without ORDER BY")
+		return nil, unsupported.New("Add ORDER BY.", "a subquery has LIMIT or OFFSET without ORDER BY")
 	}
 	var placements []*placement
 	anchors := map[*placement]map[*relational.Read]piece{}

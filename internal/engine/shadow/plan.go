@@ -12,8 +12,8 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/model"
@@ -41,8 +41,8 @@ type plan struct {
 	eagerSteps []execution.Step
 	// rowTypeDefinitions create the temporary tables whose row types the data of COPY has.
 	rowTypeDefinitions []string
-	// mirrorObstacle, if set, is why no write can be mirrored.
-	mirrorObstacle string
+	// mirrorRestriction, if set, is why no write can be mirrored.
+	mirrorRestriction string
 	// writeInputs are the derived tables on which written rows depend.
 	writeInputs []*derivedTable
 	// writesInPlace is true if some written table is not swapped. There is then no mirror.
@@ -192,19 +192,19 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 
 // explain turns an error that declines the proposal into a refusal. step may be nil.
 func (p *plan) explain(err error, step *execution.Step) error {
-	cause, isObstacle := errors.AsType[*obstacle.Error](err)
-	unsupported, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
+	cause, isRestriction := errors.AsType[*unsupported.Error](err)
+	unsupportedError, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
 	rejection, isRejected := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case isObstacle:
+	case isRestriction:
 	case isRejected:
 		return rejection
 	case relational.NeedsMaterialization(err):
-		cause = &obstacle.Error{Remedy: "Write NOT MATERIALIZED in that query, which can be in a view or a subquery, or move it to the top of the statement."}
-		err = errors.New("it uses " + unsupported.Construct)
+		cause = &unsupported.Error{Remedy: "Write NOT MATERIALIZED in that query, which can be in a view or a subquery, or move it to the top of the statement."}
+		err = errors.New("it uses " + unsupportedError.Construct)
 	case isUnsupported:
-		cause = &obstacle.Error{Remedy: obstacle.UsePlainForm}
-		err = errors.New("it uses " + unsupported.Construct)
+		cause = &unsupported.Error{Remedy: unsupported.UsePlainForm}
+		err = errors.New("it uses " + unsupportedError.Construct)
 	default:
 		return err
 	}
@@ -255,11 +255,11 @@ func (p *plan) checkSize(config Config) error {
 	gigabytes := float64(byteCount) / 1e9
 	switch {
 	case leafCount == 0:
-		return obstacle.New("Add an index for its slow query.", "its slow part writes nothing")
+		return unsupported.New("Add an index for its slow query.", "its slow part writes nothing")
 	case leafCount > maxSwappedLeaves:
-		return obstacle.New("Add a condition on the partition key.", "it can affect %d tables and partitions, and the limit is %d", leafCount, maxSwappedLeaves)
+		return unsupported.New("Add a condition on the partition key.", "it can affect %d tables and partitions, and the limit is %d", leafCount, maxSwappedLeaves)
 	case gigabytes > config.MaxCopyGigabytes:
-		return obstacle.New("Free that much disk space on every node and raise shadow.max_copy_gigabytes.",
+		return unsupported.New("Free that much disk space on every node and raise shadow.max_copy_gigabytes.",
 			"its shadow tables would take %.3g GB, and the limit is %g GB", gigabytes, config.MaxCopyGigabytes)
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 )
 
 //go:embed properties.sql
@@ -17,7 +17,7 @@ var propertiesQuery string
 
 // allowedProperties has, for each kind of object in properties.sql, the catalog columns
 // that staging either reproduces or does not depend on. NAME allows any value, and
-// NAME=A|B only those. A column that a new PostgreSQL adds is therefore an obstacle.
+// NAME=A|B only those. A column that a new PostgreSQL adds is therefore a restriction.
 var allowedProperties = map[string]string{
 	"table": `relkind=r|p relpersistence=p relam=0|2 relisshared=false relrowsecurity=false relispopulated=true relrewrite=0
 		oid relname relnamespace reltype reloftype relowner relfilenode reltablespace relpages reltuples relallvisible relallfrozen
@@ -41,7 +41,7 @@ var allowedProperties = map[string]string{
 	"dependency":    `classid=pg_attrdef|pg_class|pg_constraint|pg_policy|pg_proc|pg_publication_rel|pg_rewrite|pg_statistic_ext|pg_trigger|pg_type`,
 }
 
-// checkProperties returns an *obstacle.Error if t has a property that allowlist lacks.
+// checkProperties returns an *unsupported.Error if t has a property that allowlist lacks.
 func (t *table) checkProperties(ctx context.Context, connection *pgx.Conn, allowlist map[string]string) error {
 	allowedValues := map[string]map[string][]string{}
 	for kind, entries := range allowlist {
@@ -64,7 +64,7 @@ func (t *table) checkProperties(ctx context.Context, connection *pgx.Conn, allow
 		return fmt.Errorf("list the properties of %s: %w", t.QualifiedName, err)
 	}
 	if unknownProperty != "" {
-		return obstacle.New(obstacle.UseRanges, "staging has no rule for a property of %s: %s", t.QualifiedName, unknownProperty)
+		return unsupported.New(unsupported.UseRanges, "staging has no rule for a property of %s: %s", t.QualifiedName, unknownProperty)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
-func TestUnlistedCatalogPropertyIsAnObstacle(t *testing.T) {
+func TestUnlistedCatalogPropertyIsARestriction(t *testing.T) {
 	t.Parallel()
 	connection := pgtest.NewDatabase(t).Connect(t)
 	pgtest.Execute(t, connection, `CREATE TABLE items (id int PRIMARY KEY, parent_id int REFERENCES items); CREATE STATISTICS ON id, parent_id FROM items`)

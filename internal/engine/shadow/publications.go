@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/pgland/pgland/internal/control/declaration"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -34,7 +34,7 @@ const (
 	maxValueOverheadBytes = 12
 
 	describePublicationsSQL = `SELECT coalesce(min(publication_name), ''), coalesce(min(undeclared_name), '')
-		FROM unnest($1::oid[]) leaf, pgland_shadow.list_publications(leaf), pgland_shadow.find_publication_obstacle(leaf)`
+		FROM unnest($1::oid[]) leaf, pgland_shadow.list_publications(leaf), pgland_shadow.find_publication_restriction(leaf)`
 	// describeToastSQL returns the size of the variable-length values up to which no row of the leaves $1 has one out of line,
 	// the columns of those values, and the ones among them that PostgreSQL moves out of line last or never.
 	describeToastSQL = `WITH leaves AS (SELECT oid, relnatts, reloptions FROM pg_catalog.pg_class WHERE oid = ANY ($1::oid[])),
@@ -49,7 +49,7 @@ const (
 		WHERE transaction_id IS NOT NULL AND CASE WHEN name = ANY ($1) THEN pgland_shadow.is_published(table_oid) END`
 )
 
-// addPublicationGuards establishes invariants 1 to 3 for the swapped table t. pgland_shadow.find_obstacle has 4 and the declarations.
+// addPublicationGuards establishes invariants 1 to 3 for the swapped table t. pgland_shadow.find_restriction has 4 and the declarations.
 func (p *planner) addPublicationGuards(ctx context.Context, t *table) error {
 	var publicationName string
 	var undeclaredName string
@@ -58,10 +58,10 @@ func (p *planner) addPublicationGuards(ctx context.Context, t *table) error {
 	case err != nil || publicationName == "":
 		return err
 	case t.writes.Deletes || len(t.fragments) > 0:
-		return obstacle.New(obstacle.UseRanges, "it inserts or deletes rows of %s, and the subscribers of publication %s can receive only updates after a swap",
+		return unsupported.New(unsupported.UseRanges, "it inserts or deletes rows of %s, and the subscribers of publication %s can receive only updates after a swap",
 			t.QualifiedName, publicationName)
 	case undeclaredName != "":
-		return obstacle.New(
+		return unsupported.New(
 			fmt.Sprintf("If they may receive it row by row, an administrator can run `%s`.", declaration.GradualUpdates.FormatCommand(undeclaredName)),
 			"the subscribers of publication %s would not receive the change of %s as one transaction", undeclaredName, t.QualifiedName)
 	}

@@ -125,7 +125,7 @@ func TestChangesThatASubscriberWouldMissAreNotSwapped(t *testing.T) {
 	f := newFixture(t, publishedSchemaSQL+`UPDATE cards SET token = 'first' WHERE id = 1;
 		CREATE TABLE notes (id int PRIMARY KEY, value int); INSERT INTO notes VALUES (1, 1); ALTER PUBLICATION warehouse ADD TABLE notes;`)
 	f.Exec(t, `ALTER TABLE notes REPLICA IDENTITY FULL`)
-	undeclared := f.rehearse(publishedChange).Evidence.Shadow.Obstacle
+	undeclared := f.rehearse(publishedChange).Evidence.Shadow.Restriction
 	require.NotNil(t, undeclared)
 	assert.Contains(t, undeclared.Hint, "`pgland declare gradual-updates warehouse`")
 	f.declareGradualUpdates()
@@ -137,12 +137,12 @@ func TestChangesThatASubscriberWouldMissAreNotSwapped(t *testing.T) {
 		`UPDATE cards SET label = concat(label, repeat('a', 3e3::int))`: "out of line",
 		`UPDATE notes SET value = value + 1`:                            "REPLICA IDENTITY FULL",
 	} {
-		obstacle := f.rehearse(source).Evidence.Shadow.Obstacle
-		if assert.NotNil(t, obstacle, source) {
-			assert.Contains(t, obstacle.Message, expected, source)
+		restriction := f.rehearse(source).Evidence.Shadow.Restriction
+		if assert.NotNil(t, restriction, source) {
+			assert.Contains(t, restriction.Message, expected, source)
 		}
 	}
-	assert.Nil(t, f.rehearse(publishedChange).Evidence.Shadow.Obstacle)
+	assert.Nil(t, f.rehearse(publishedChange).Evidence.Shadow.Restriction)
 }
 
 func TestPremisesOfAPublishedSwapAreVerifiedOnThePrimary(t *testing.T) {
@@ -183,7 +183,7 @@ func TestAcceptedValuesOfAPublishedTableAreInline(t *testing.T) {
 		changed := syntax.QuoteLiteral(f.queryText(fmt.Sprintf(`SELECT left(value, %d) FROM noise`, 1+random.IntN(1200))))
 		f.write(fmt.Sprintf(`INSERT INTO stored_%s SELECT 1, %s, %s FROM noise`, name, changed, strings.Join(values, ", ")))
 		isInline := f.queryText(`SELECT pg_column_toast_chunk_id(changed) IS NULL FROM stored_`+name) == "true"
-		isAccepted := f.rehearse(`UPDATE `+name+` SET changed = changed || `+changed).Evidence.Shadow.Obstacle == nil
+		isAccepted := f.rehearse(`UPDATE `+name+` SET changed = changed || `+changed).Evidence.Shadow.Restriction == nil
 		assert.True(t, isInline || !isAccepted, name)
 		outcomeCounts[fmt.Sprintf("inline %t, accepted %t", isInline, isAccepted)]++
 	}

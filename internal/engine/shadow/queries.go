@@ -9,7 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
@@ -189,7 +189,7 @@ func (p *planner) bindFencedStep(ctx context.Context, step execution.Step) error
 	if slices.ContainsFunc(bound.RelationOIDs, func(oid uint32) bool {
 		return p.program.Catalog.GetTable(oid) == nil || p.program.Catalog.GetTable(oid).HasRowSecurity
 	}) {
-		return obstacle.New("Move that query into a separate proposal.", "it reads a view or a policy, which may use another time than the staged rows")
+		return unsupported.New("Move that query into a separate proposal.", "it reads a view or a policy, which may use another time than the staged rows")
 	}
 	traits, err := p.routines.InspectStatement(ctx, bound)
 	if traits.UsesTime {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -43,12 +43,12 @@ type foreignKey struct {
 	ParentCondition string `json:"parent_condition"`
 }
 
-// checkForeignKey returns an *obstacle.Error unless queries on root tables can check key.
+// checkForeignKey returns an *unsupported.Error unless queries on root tables can check key.
 func (p *plan) checkForeignKey(key foreignKey) error {
 	for _, oid := range []uint32{key.ChildOID, key.ParentOID} {
 		root := p.program.Catalog.GetRoot(oid)
 		if key.Condition == "" || root == nil || root.OID != oid {
-			return obstacle.New(obstacle.UseRanges, "foreign key %s concerns a single partition, or columns with different collations", key.Name)
+			return unsupported.New(unsupported.UseRanges, "foreign key %s concerns a single partition, or columns with different collations", key.Name)
 		}
 	}
 	return nil
@@ -73,7 +73,7 @@ func (p *plan) protectReferences(t *table) error {
 	for _, key := range t.facts.ForeignKeys {
 		if p.program.Catalog.GetRoot(key.ParentOID) == t.Table {
 			if t.isAssigned(key.ParentColumns...) {
-				return obstacle.New(obstacle.UseRanges, "it changes a column of %s that foreign key %s references", t.QualifiedName, key.Name)
+				return unsupported.New(unsupported.UseRanges, "it changes a column of %s that foreign key %s references", t.QualifiedName, key.Name)
 			}
 			t.protectColumns(key.ParentColumns)
 		}
@@ -280,7 +280,7 @@ func (t *table) checkGuardedReferences() error {
 		if slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool {
 			return write.position > reference.position && (write.deletes || t.includesColumn(write.columns, reference.ChildColumns))
 		}) {
-			return obstacle.New("Set those columns last, with one statement.",
+			return unsupported.New("Set those columns last, with one statement.",
 				"it sets the columns of foreign key %s, and then sets them again or deletes from %s", reference.Name, t.QualifiedName)
 		}
 	}

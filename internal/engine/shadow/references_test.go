@@ -76,5 +76,5 @@ func TestOrphanOfAValidatedKeyThatIsUpdatedTwiceIsChecked(t *testing.T) {
 func TestTwoUpdatesAreNotStagedWithoutPrivilegeOnTheParent(t *testing.T) {
 	f := startScenario(t, scenario{schema: teamsSQL + `ALTER TABLE items ADD FOREIGN KEY (team_id) REFERENCES teams;`})
 	f.Exec(t, `ALTER TABLE teams OWNER TO postgres; REVOKE ALL ON teams FROM `+installtest.AppRole)
-	require.NotNil(t, f.rehearse(incrementSQL+incrementSQL).Evidence.Shadow.Obstacle)
+	require.NotNil(t, f.rehearse(incrementSQL+incrementSQL).Evidence.Shadow.Restriction)
 }

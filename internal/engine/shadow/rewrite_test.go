@@ -137,9 +137,9 @@ func TestRewriteSkipsNoTriggerOfAnotherTable(t *testing.T) {
 
 func TestTableThatCannotBeRewrittenIsNotSwapped(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)`)
-	obstacle := f.rehearse(`INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT id FROM accounts`).Evidence.Shadow.Obstacle
-	require.NotNil(t, obstacle)
-	assert.Contains(t, obstacle.Message, "only identity columns")
+	restriction := f.rehearse(`INSERT INTO orders OVERRIDING SYSTEM VALUE SELECT id FROM accounts`).Evidence.Shadow.Restriction
+	require.NotNil(t, restriction)
+	assert.Contains(t, restriction.Message, "only identity columns")
 }
 
 const clockSessionSQL = ` FROM pg_stat_activity WHERE application_name = 'pgland_shadow_clock' AND datname = current_database()`
@@ -258,10 +258,10 @@ func TestTableWhoseRowOrderAnIndexNeedsIsNotSwapped(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, `CREATE TABLE events (id bigint PRIMARY KEY, day int, amount int) WITH (fillfactor = 10);
 				INSERT INTO events SELECT `+test.key+`, i, 0 FROM generate_series(1, 20000) i; CREATE INDEX by_day ON events `+test.indexSQL+`; ANALYZE events`)
-			obstacle := f.rehearse(`UPDATE events SET amount = amount + 1 WHERE day <= 200`).Evidence.Shadow.Obstacle
-			require.Equal(t, test.isSwapped, obstacle == nil, obstacle)
-			if obstacle != nil {
-				assert.Contains(t, obstacle.Message, "by_day relies on the order of its rows")
+			restriction := f.rehearse(`UPDATE events SET amount = amount + 1 WHERE day <= 200`).Evidence.Shadow.Restriction
+			require.Equal(t, test.isSwapped, restriction == nil, restriction)
+			if restriction != nil {
+				assert.Contains(t, restriction.Message, "by_day relies on the order of its rows")
 			}
 		})
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 )
 
 // A running session applies a reloaded configuration to each setting that it has not made itself. The fence
@@ -73,7 +73,7 @@ func (p *planner) checkFunctionSettings(context.Context) error {
 	for _, name := range p.routines.ListSettingNames() {
 		_, isSet := p.settings[name]
 		if !isSet && p.routines.DefinesSetting(name) {
-			return obstacle.New("Set it at the start of the file.", "it reads the setting %q, which the SET clause of a function defines", name)
+			return unsupported.New("Set it at the start of the file.", "it reads the setting %q, which the SET clause of a function defines", name)
 		}
 	}
 	return nil

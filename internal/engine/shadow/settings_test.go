@@ -168,12 +168,12 @@ func (f *fixture) reloadBonus(command, expectedValue string) {
 	f.waitUntil(`current_setting('app.bonus', true) = '` + expectedValue + `'`)
 }
 
-func TestReadOfASettingThatAFunctionDefinesIsAnObstacle(t *testing.T) {
+func TestReadOfASettingThatAFunctionDefinesIsARestriction(t *testing.T) {
 	const change = `UPDATE items SET value = value + num_nulls(current_setting('app.tenant', true)) WHERE value < 0; UPDATE items SET note = note || get_suffix()`
 	f := startScenario(t, scenario{schema: itemsSQL})
 	f.Exec(t, `CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql STABLE SET app.tenant = 5 AS $$BEGIN RETURN '!'; END$$`)
-	refusal := f.rehearse(change).Evidence.Shadow.Obstacle
+	refusal := f.rehearse(change).Evidence.Shadow.Restriction
 	require.NotNil(t, refusal)
 	require.Contains(t, refusal.Message, "app.tenant")
-	require.Nil(t, f.rehearse(`SET app.tenant = '';`+change).Evidence.Shadow.Obstacle)
+	require.Nil(t, f.rehearse(`SET app.tenant = '';`+change).Evidence.Shadow.Restriction)
 }

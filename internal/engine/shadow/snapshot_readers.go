@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -88,7 +88,7 @@ func (j *job) hasTrappingFunction(ctx context.Context) (bool, error) {
 			continue
 		}
 		err = inspector.InspectFunction(ctx, candidate.OID)
-		_, mayReadTables := errors.AsType[*obstacle.Error](err)
+		_, mayReadTables := errors.AsType[*unsupported.Error](err)
 		if mayReadTables {
 			return true, nil
 		}

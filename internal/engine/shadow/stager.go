@@ -34,7 +34,7 @@ type Options struct {
 	ValidateEffect func(model.Effect) error
 	Logger         *slog.Logger
 	// Compare rehearses a request on a new branch, with an Assessor that must compare. It
-	// returns the obstacle, or the rehearsal's own refusal or error.
+	// returns the restriction, or the rehearsal's own refusal or error.
 	Compare func(context.Context, landing.Request) error
 }
 

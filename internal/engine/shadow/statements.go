@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -45,13 +45,13 @@ func (p *planner) addStatement(ctx context.Context, sql string) error {
 	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
 		return p.addDataStatement(ctx, sql)
 	}
-	return newCommandObstacle(sql)
+	return newCommandRestriction(sql)
 }
 
-func newCommandObstacle(sql string) error {
+func newCommandRestriction(sql string) error {
 	const wordCount = 2
 	words := strings.Fields(sql)
-	return obstacle.New(obstacle.UsePlainForm, "it is a command of the form %s", strings.Join(words[:min(len(words), wordCount)], " "))
+	return unsupported.New(unsupported.UsePlainForm, "it is a command of the form %s", strings.Join(words[:min(len(words), wordCount)], " "))
 }
 
 func (p *planner) addSelect(ctx context.Context, node *pg.Node, sql string) error {
@@ -87,9 +87,9 @@ func (p *planner) addSetting(ctx context.Context, name, sql string) error {
 	case slices.ContainsFunc(neutralSettingPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }):
 		return nil
 	case !isCustom && name != "timezone" && name != "search_path":
-		return obstacle.New("Remove that statement.", "it changes the setting %q", name)
+		return unsupported.New("Remove that statement.", "it changes the setting %q", name)
 	case p.getPosition() > 0:
-		return obstacle.New("Move that statement to the start of the file.", "it changes the setting %q after other statements", name)
+		return unsupported.New("Move that statement to the start of the file.", "it changes the setting %q after other statements", name)
 	}
 	_, err := p.connection.Exec(ctx, sql)
 	if err != nil {
@@ -102,7 +102,7 @@ func (p *planner) addSetting(ctx context.Context, name, sql string) error {
 	err = p.connection.QueryRow(ctx, `SELECT current_setting($1), current_schemas(true)::text[]`, name).Scan(&value, &searchPath)
 	program.Catalog = program.Catalog.WithSearchPath(searchPath)
 	p.settings[name] = value
-	p.mirrorObstacle = "it changes a setting"
+	p.mirrorRestriction = "it changes a setting"
 	return err
 }
 
@@ -125,7 +125,7 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	p.statementIndexes = append(p.statementIndexes, statementIndex)
 	position := p.getPosition()
 	if position > maxPositions {
-		return obstacle.New("Combine similar statements into one.", "it has more than %d statements, cascades and trigger actions", maxPositions)
+		return unsupported.New("Combine similar statements into one.", "it has more than %d statements, cascades and trigger actions", maxPositions)
 	}
 	isNested := p.isInConsequence
 	err := addWrites()

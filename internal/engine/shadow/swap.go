@@ -202,7 +202,7 @@ func (s *swap) startMirror(ctx context.Context, session *execution.Session, runF
 			repair.queueEntry()
 			repair.queueLoggedKeys(s.repairedSnapshot)
 			repair.queueRepair()
-			batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, s.mirror.obstacle, false)
+			batch.Queue(startMirrorSQL, s.id, s.secret, mirrorLifetime, s.mirror.restriction, false)
 		},
 	})
 	s.mirror.startSnapshot = s.repairedSnapshot

@@ -34,7 +34,7 @@ func TestTriggersThatDependOnTheOrderOfWritesAreDeclined(t *testing.T) {
 		return formatTrigger("move_member", "AFTER UPDATE",
 			fmt.Sprintf(`UPDATE quotas SET %s = %[1]s - 1 WHERE id = OLD.quota_id; UPDATE quotas SET %[1]s = %[1]s + 1 WHERE id = NEW.quota_id;`, column))
 	}
-	for name, test := range map[string]struct{ triggers, change, expectedObstacle string }{
+	for name, test := range map[string]struct{ triggers, change, expectedRestriction string }{
 		"BEFORE trigger reads its counter": {formatTrigger("count_member", "BEFORE INSERT", limitSQL+countSQL), insertSQL, "reads public.quotas"},
 		"AFTER trigger reads its counter":  {formatTrigger("count_member", "AFTER UPDATE", countSQL+limitSQL), updateSQL, "reads public.quotas"},
 		"all reads precede the counter":    {formatTrigger("limit_member", "BEFORE INSERT", limitSQL) + formatTrigger("count_member", "AFTER INSERT", countSQL), insertSQL, ""},
@@ -51,13 +51,13 @@ func TestTriggersThatDependOnTheOrderOfWritesAreDeclined(t *testing.T) {
 		"two updates without a constraint": {formatMove("used"), updateSQL, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			obstacle := startScenario(t, scenario{schema: schemaSQL + test.triggers}).rehearse(test.change).Evidence.Shadow.Obstacle
-			if test.expectedObstacle == "" {
-				require.Nil(t, obstacle)
+			restriction := startScenario(t, scenario{schema: schemaSQL + test.triggers}).rehearse(test.change).Evidence.Shadow.Restriction
+			if test.expectedRestriction == "" {
+				require.Nil(t, restriction)
 				return
 			}
-			require.NotNil(t, obstacle)
-			require.Contains(t, obstacle.Message, test.expectedObstacle)
+			require.NotNil(t, restriction)
+			require.Contains(t, restriction.Message, test.expectedRestriction)
 		})
 	}
 }

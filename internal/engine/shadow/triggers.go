@@ -9,8 +9,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
@@ -45,11 +45,11 @@ func (p *planner) inspectTriggers(ctx context.Context, t *table, leaves []*catal
 			definitions = append(definitions, trigger.ListDefinitions("copy", temporarySchema, "copy", func(name string) string { return name })...)
 		}
 		if index > 0 && !slices.Equal(definitions, expected) {
-			return nil, obstacle.New(remedy, "the triggers of the partitions of %s differ, or read the partition's name", t.QualifiedName)
+			return nil, unsupported.New(remedy, "the triggers of the partitions of %s differ, or read the partition's name", t.QualifiedName)
 		}
 		// The workspace has the root's layout, which a trigger sees in NEW::text or NEW.*.
 		if len(triggers) > 0 && !slices.Equal(leaf.ListColumnNames(), t.ListColumnNames()) {
-			return nil, obstacle.New(remedy, "partition %s has triggers, and another column order than %s", leaf.QualifiedName, t.QualifiedName)
+			return nil, unsupported.New(remedy, "partition %s has triggers, and another column order than %s", leaf.QualifiedName, t.QualifiedName)
 		}
 		expected = definitions
 	}
@@ -99,7 +99,7 @@ func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routi
 		return err
 	}
 	if isDefiner && target.defaultTraits.ReadsUser {
-		return obstacle.New(obstacle.UseRanges, "a default of %s reads the current user, which the trigger changes", target.QualifiedName)
+		return unsupported.New(unsupported.UseRanges, "a default of %s reads the current user, which the trigger changes", target.QualifiedName)
 	}
 	if mayGenerate {
 		target.generatedColumns = addDistinct(target.generatedColumns, insert.Columns...)
@@ -111,7 +111,7 @@ func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routi
 	}
 	added.hasTriggerRows = true
 	if isDefiner && len(added.triggers) > 0 {
-		return obstacle.New(obstacle.UseRanges, "that fires a trigger on %s as another user", target.QualifiedName)
+		return unsupported.New(unsupported.UseRanges, "that fires a trigger on %s as another user", target.QualifiedName)
 	}
 	return nil
 }
@@ -145,7 +145,7 @@ func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *rout
 	for _, read := range reads[1:] {
 		p.functionTableOIDs = append(p.functionTableOIDs, read.OID)
 		if read.Kind != relational.InputTable || (p.findTable(read.OID) != nil && p.findTable(read.OID).isWritten()) {
-			return obstacle.New(obstacle.UseRanges, "it reads %s, which the proposal changes", read.Name)
+			return unsupported.New(unsupported.UseRanges, "it reads %s, which the proposal changes", read.Name)
 		}
 	}
 	placed := &placement{Division: analyzed.Division, owner: rows.getOwner(), anchor: rows, sources: map[*relational.Read]formatter{reads[0]: rows.formatRows}}
@@ -180,7 +180,7 @@ func (p *planner) addTriggerAction(ctx context.Context, rows piece, action trigg
 			return err
 		}
 		if isObserved || !action.IsAdditive {
-			return obstacle.New(obstacle.UseRanges, "what it does to %s can depend on the order of ORDER BY or VALUES", action.Target.QualifiedName)
+			return unsupported.New(unsupported.UseRanges, "what it does to %s can depend on the order of ORDER BY or VALUES", action.Target.QualifiedName)
 		}
 	}
 	p.addToFragment(action.calls, rows.getOwner(), map[string]string{})
@@ -196,7 +196,7 @@ func (p *planner) addTriggerActions(ctx context.Context, position int) error {
 			continue
 		}
 		if p.isOrderDependent(action) {
-			return obstacle.New(obstacle.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
+			return unsupported.New(unsupported.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
 		}
 		err := p.addInterleavingGuards(ctx, action, actions[:index])
 		if err != nil {
@@ -235,7 +235,7 @@ func (p *planner) addTriggerWrite(ctx context.Context, action triggerAction) err
 	})
 	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
 	if isUnsupported {
-		return obstacle.New(obstacle.UseRanges, "a trigger's write to %s uses other variables than NEW and OLD", action.Target.QualifiedName)
+		return unsupported.New(unsupported.UseRanges, "a trigger's write to %s uses other variables than NEW and OLD", action.Target.QualifiedName)
 	}
 	return err
 }

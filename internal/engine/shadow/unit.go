@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/engine/execution"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/model"
 )
 
@@ -112,7 +112,7 @@ func (u *unit) dependsOn(other *unit) bool {
 
 func (u *unit) addInput(input *unit) error {
 	if input.dependsOn(u) {
-		cause := obstacle.New("Make that statement a separate proposal.",
+		cause := unsupported.New("Make that statement a separate proposal.",
 			"it changes a row of %s according to other rows of it that the proposal has already changed, or to results that depend on them", u.description)
 		return fmt.Errorf("%w%.0w", cause, errCycle)
 	}

@@ -8,8 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -55,7 +55,7 @@ func (p *planner) addUpsert(ctx context.Context, statement *pg.InsertStmt, retur
 		update := parts.parse(`UPDATE %s %s SET pgland_column = 0 FROM %s excluded WHERE %s AND %s`, target.QualifiedName, syntax.QuoteIdentifier(alias),
 			proposed.QualifiedName, parts.formatConflict(arbiters[0], alias), parts.formatExpression(clause.WhereClause))
 		if parts.err != nil || len(arbiters) > 1 {
-			return obstacle.New("Use ON CONFLICT ON CONSTRAINT.", "its ON CONFLICT DO UPDATE matches several indexes")
+			return unsupported.New("Use ON CONFLICT ON CONSTRAINT.", "its ON CONFLICT DO UPDATE matches several indexes")
 		}
 		update.GetUpdateStmt().TargetList = clause.TargetList
 		writes = append(writes, update)
@@ -89,7 +89,7 @@ func (p *planner) listArbiters(ctx context.Context, statement *pg.InsertStmt, ta
 	for _, index := range target.facts.Indexes {
 		isInferred := slices.Contains(explained.ArbiterNames, index.Name) || (statement.OnConflictClause.Infer == nil && index.IsUnique && !index.IsInherited)
 		if isInferred && len(index.Entries) == 0 {
-			return nil, obstacle.New("Use INSERT ... WHERE NOT EXISTS.",
+			return nil, unsupported.New("Use INSERT ... WHERE NOT EXISTS.",
 				"its ON CONFLICT uses the index %s, which is on one partition, or has NULLS NOT DISTINCT or its own operator class", index.Name)
 		}
 		if isInferred {
@@ -107,7 +107,7 @@ func (p *planner) addProposedRows(ctx context.Context, statement *pg.InsertStmt,
 		return nil, err
 	}
 	if slices.ContainsFunc(triggers, func(trigger *routine.Trigger) bool { return trigger.IsBefore }) {
-		return nil, obstacle.New("Use MERGE, or INSERT ... WHERE NOT EXISTS.", "it has ON CONFLICT, and %s has a BEFORE INSERT trigger", target.QualifiedName)
+		return nil, unsupported.New("Use MERGE, or INSERT ... WHERE NOT EXISTS.", "it has ON CONFLICT, and %s has a BEFORE INSERT trigger", target.QualifiedName)
 	}
 	proposed, err := p.createIntermediate(ctx, p.takeName(), `(LIKE `+target.QualifiedName+`)`)
 	if err != nil {
@@ -194,7 +194,7 @@ func (p *planner) addMerge(ctx context.Context, statement *pg.MergeStmt, returne
 			target.formatKeyMatch(target.listKeyColumns(getAlias(statement.Relation)), target.listKeyColumns(others.Name)))
 	}
 	if len(writes) > 1 && syntax.Contains(statement, hasArbitraryLimit) {
-		return obstacle.New("Add ORDER BY.", "the source of its MERGE has LIMIT or OFFSET without ORDER BY")
+		return unsupported.New("Add ORDER BY.", "the source of its MERGE has LIMIT or OFFSET without ORDER BY")
 	}
 	return p.addDisjointWrites(ctx, writes, statement.ReturningList, returned, parts.err)
 }

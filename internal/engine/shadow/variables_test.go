@@ -67,7 +67,7 @@ func TestLookupByANullRecordWithAnEqualityThatIsNotStrictIsNotStale(t *testing.T
 }
 
 // The rehearsal has one fee, so the comparison cannot notice another order or grouping.
-func TestVariableThatPostgreSQLMayNotSubstituteIsAnObstacle(t *testing.T) {
+func TestVariableThatPostgreSQLMayNotSubstituteIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE fees (id int PRIMARY KEY, fee int, day int); INSERT INTO fees VALUES (1, 1, 1);`})
 	for _, statement := range []string{
 		`SELECT f.fee, f.day INTO fee, day FROM fees f ORDER BY day DESC LIMIT 1`,
@@ -76,8 +76,8 @@ func TestVariableThatPostgreSQLMayNotSubstituteIsAnObstacle(t *testing.T) {
 		`CREATE TEMP TABLE limited (fee int CHECK (fee > 0)); fee := 1`,
 	} {
 		rehearsed := f.rehearse(`DO $$DECLARE fee int; day int; BEGIN ` + statement + `; UPDATE items SET value = value + fee; END$$`)
-		require.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, statement)
-		assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "a variable's name", statement)
+		require.NotNil(t, rehearsed.Evidence.Shadow.Restriction, statement)
+		assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, "a variable's name", statement)
 	}
 }
 
@@ -90,19 +90,19 @@ func TestVariableGivesItsNameToAnOutputColumn(t *testing.T) {
 	startScenario(t, s).requireResultOfPlainSQL(s, false)
 }
 
-func TestCollationOfAVariableIsAnObstacle(t *testing.T) {
+func TestCollationOfAVariableIsARestriction(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL})
-	for declarations, isObstacle := range map[string]bool{
+	for declarations, isRestriction := range map[string]bool{
 		`bound text COLLATE "POSIX" := 'm';`:                                       true,
 		`first int := (SELECT 1 AS begin); bound CONSTANT text COLLATE "C" = 'm';`: true,
 		`bound text := 'm' COLLATE "POSIX";`:                                       false,
 		`bound text DEFAULT 'm' COLLATE "POSIX";`:                                  false,
 	} {
 		rehearsed := f.rehearse(`DO $$DECLARE ` + declarations + ` BEGIN UPDATE items SET value = value + 1 WHERE id::text COLLATE "C" < bound; END$$`)
-		if !isObstacle {
-			assert.Nil(t, rehearsed.Evidence.Shadow.Obstacle, declarations)
-		} else if assert.NotNil(t, rehearsed.Evidence.Shadow.Obstacle, declarations) {
-			assert.Contains(t, rehearsed.Evidence.Shadow.Obstacle.Message, "COLLATE", declarations)
+		if !isRestriction {
+			assert.Nil(t, rehearsed.Evidence.Shadow.Restriction, declarations)
+		} else if assert.NotNil(t, rehearsed.Evidence.Shadow.Restriction, declarations) {
+			assert.Contains(t, rehearsed.Evidence.Shadow.Restriction.Message, "COLLATE", declarations)
 		}
 	}
 }

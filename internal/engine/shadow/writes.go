@@ -10,8 +10,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -78,7 +78,7 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 		return err
 	}
 	if added.isRepeated && target.includesColumn(description.columns, analyzed.Target.ListColumns()) {
-		return obstacle.New(obstacle.UseRanges, "a trigger updates %s under a condition on a column that it sets", target.QualifiedName)
+		return unsupported.New(unsupported.UseRanges, "a trigger updates %s under a condition on a column that it sets", target.QualifiedName)
 	}
 	placements, err := p.place(ctx, analyzed)
 	for index := 0; err == nil && index < len(placements); index++ {
@@ -126,11 +126,11 @@ func (p *planner) checkModification(added write, target *table, description ownW
 	case target.isLocal:
 		return nil
 	case target.includesColumn(description.columns, target.Key):
-		return obstacle.New("Leave the key as it is.", "it changes the key of %s", target.QualifiedName)
+		return unsupported.New("Leave the key as it is.", "it changes the key of %s", target.QualifiedName)
 	case !added.isDisjoint && p.isBeingWritten(piece{table: target}):
-		return obstacle.New("Write separate statements.", "it updates or deletes from %s twice", target.QualifiedName)
+		return unsupported.New("Write separate statements.", "it updates or deletes from %s twice", target.QualifiedName)
 	case hasEarlierInsert && changesUniqueValue:
-		return obstacle.New("Insert the rows last.", "it deletes from %s, or sets a unique column, after an insert into it", target.QualifiedName)
+		return unsupported.New("Insert the rows last.", "it deletes from %s, or sets a unique column, after an insert into it", target.QualifiedName)
 	}
 	p.getTableUnit(target)
 	return target.requireKey()
@@ -192,7 +192,7 @@ func (p *planner) addOwnWrite(ctx context.Context, placed placedWrite, bound *pg
 	}
 	step := stagedStep{position: description.position, format: lowered}
 	if placed.isRepeated {
-		p.mirrorObstacle = "a trigger updates " + t.QualifiedName
+		p.mirrorRestriction = "a trigger updates " + t.QualifiedName
 		placed.formatPrefix = func(workspace) string {
 			return `WITH ` + relational.SourceName + ` AS (SELECT ` + joinColumns("pgland_call", placed.ListSourceColumns()) + `) `
 		}
@@ -248,7 +248,7 @@ func (p *planner) formatWrite(placed placedWrite, written piece, getName formatt
 	clauses.relation.Schemaname = ""
 	clauses.relation.Relname = placeholder
 	if originName != "" && countNodes[*pg.A_Star](*clauses.returning) > 0 {
-		return nil, obstacle.New("List the columns.", "its RETURNING has a whole row as one value")
+		return nil, unsupported.New("List the columns.", "its RETURNING has a whole row as one value")
 	}
 	p.writeInputs = append(p.writeInputs, placed.inputs...)
 	var returned *fragment

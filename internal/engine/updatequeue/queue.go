@@ -79,10 +79,10 @@ type Table struct {
 }
 
 // Build returns the queue for as many of the root tables rootOIDs as possible, or nil.
-// obstacle says why one of them is omitted. querier is the session that executes file.
+// restriction says why one of them is omitted. querier is the session that executes file.
 func Build(
 	ctx context.Context, querier catalog.Querier, file *proposal.File, tables *catalog.Catalog, rootOIDs []uint32, rangedSequences []string,
-) (queue *Queue, obstacle string, err error) {
+) (queue *Queue, restriction string, err error) {
 	analysis, err := analyzer.AnalyzeQueue(ctx, querier, file, tables)
 	if err != nil {
 		return nil, "", err
@@ -94,9 +94,9 @@ func Build(
 		}
 		rejection, isRejection := errors.AsType[*analyzer.QueueError](err)
 		if !isRejection {
-			return queue, obstacle, err
+			return queue, restriction, err
 		}
-		obstacle = rejection.Error()
+		restriction = rejection.Error()
 		rootOIDs = slices.DeleteFunc(slices.Clone(rootOIDs), func(oid uint32) bool { return oid == rejection.Table.OID })
 	}
 }

@@ -54,11 +54,11 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 	if err != nil {
 		return nil, err
 	}
-	obstacles, err := doctor.ListObstacles(ctx, current.Pool)
+	blockers, err := doctor.ListBlockers(ctx, current.Pool)
 	if err != nil {
 		return nil, err
 	}
-	status.Problems = append(status.Problems, slices.Concat(obstacles, listProblems(status))...)
+	status.Problems = append(status.Problems, slices.Concat(blockers, listProblems(status))...)
 	return status, nil
 }
 

@@ -124,7 +124,7 @@ func (b *browser) useElement(selector, statements string) {
 		if (!box || !node.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return "It is hidden or covered.";
 		%s;
 		return "";
-	})()`, b.quoteString(selector), statements), func(obstacle string) bool { return obstacle == "" })
+	})()`, b.quoteString(selector), statements), func(blocker string) bool { return blocker == "" })
 }
 
 func (b *browser) quoteString(text string) string {

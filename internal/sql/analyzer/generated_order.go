@@ -6,8 +6,8 @@ import (
 	"github.com/pgland/pgland/internal/sql/footprint"
 )
 
-// findGenerationObstacle checks invariant 5 of queue.go for an access that needs the copy, and so loses its lock.
-func (p *queuePlanner) findGenerationObstacle(locking *access) string {
+// findGenerationRestriction checks invariant 5 of queue.go for an access that needs the copy, and so loses its lock.
+func (p *queuePlanner) findGenerationRestriction(locking *access) string {
 	// The first statement computes all its rows, with their defaults and BEFORE triggers, before its first AFTER trigger.
 	precedesLock := func(current *site) bool {
 		return p.timings[locking.site] >= footprint.TimingAfter && (!current.isShared || p.timings[current] == footprint.TimingBefore) &&

@@ -15,8 +15,8 @@ import (
 // text of a file. It is for a caller that executes the whole file once for each of several
 // disjoint sets of rows, and that proves the independence of the text's own uses.
 type NestedUses struct {
-	// Obstacles says why a part of the file can depend on another such execution, or on their number.
-	Obstacles map[footprint.Origin]error
+	// Restrictions says why a part of the file can depend on another such execution, or on their number.
+	Restrictions map[footprint.Origin]error
 	// MayReadTemporaryTable is true for a part whose nested code can read a temporary table.
 	MayReadTemporaryTable map[footprint.Origin]bool
 	// GeneratesOrderedValues is true for a part that can advance a sequence, or has [SessionUse.ReadsClock].
@@ -42,11 +42,11 @@ func AnalyzeNestedUses(ctx context.Context, querier catalog.Querier, file *propo
 		return nil, err
 	}
 	result := &NestedUses{
-		Obstacles: map[footprint.Origin]error{}, MayReadTemporaryTable: map[footprint.Origin]bool{}, IsWritten: map[uint32]bool{}, ChangedColumns: map[uint32][]string{},
+		Restrictions: map[footprint.Origin]error{}, MayReadTemporaryTable: map[footprint.Origin]bool{}, IsWritten: map[uint32]bool{}, ChangedColumns: map[uint32][]string{},
 		GeneratesOrderedValues: map[footprint.Origin]bool{},
 	}
 	for _, current := range a.sites {
-		result.addObstacle(current, current.findRepetitionObstacle())
+		result.addRestriction(current, current.findRepetitionRestriction())
 		for _, origin := range current.origins {
 			if current.opaqueReason != "" || current.isShared && len(current.sessionUse.TemporaryReads) > 0 {
 				result.MayReadTemporaryTable[origin] = true
@@ -77,7 +77,7 @@ func AnalyzeNestedUses(ctx context.Context, querier catalog.Querier, file *propo
 	return result, err
 }
 
-func (s *site) findRepetitionObstacle() error {
+func (s *site) findRepetitionRestriction() error {
 	switch use := s.sessionUse; {
 	case s.opaqueReason != "":
 		return fmt.Errorf("its reads and writes are unknown, because %s", s.opaqueReason)
@@ -107,7 +107,7 @@ func (n *NestedUses) addOverlaps(uses []orderedUse) {
 			}
 			for _, pair := range [][2]orderedUse{{use, nested}, {nested, use}} {
 				if affected := pair[1]; pair[0].Affects(affected.TableUse) {
-					n.addObstacle(affected.source.site, fmt.Errorf(
+					n.addRestriction(affected.source.site, fmt.Errorf(
 						"through a function, a trigger, a policy or a foreign key, it uses rows of %s that other parts may write", affected.source.table.QualifiedName))
 				}
 			}
@@ -115,10 +115,10 @@ func (n *NestedUses) addOverlaps(uses []orderedUse) {
 	}
 }
 
-func (n *NestedUses) addObstacle(source *site, obstacle error) {
+func (n *NestedUses) addRestriction(source *site, restriction error) {
 	for _, origin := range source.origins {
-		if n.Obstacles[origin] == nil {
-			n.Obstacles[origin] = obstacle
+		if n.Restrictions[origin] == nil {
+			n.Restrictions[origin] = restriction
 		}
 	}
 }

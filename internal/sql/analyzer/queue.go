@@ -183,7 +183,7 @@ func (p *queuePlanner) collectStatements(table *QueuedTable) string {
 		return current.target.table.RootOID != table.OID || current.operation == operationInsert
 	})
 	for _, update := range updates {
-		reason := p.findUpdateObstacle(update)
+		reason := p.findUpdateRestriction(update)
 		if reason != "" {
 			return reason
 		}
@@ -202,9 +202,9 @@ func (p *queuePlanner) collectStatements(table *QueuedTable) string {
 		if index < 0 && !seesUpdates && !current.hasLockingClause {
 			continue
 		}
-		reason := p.findStatementObstacle(current)
+		reason := p.findStatementRestriction(current)
 		if reason == "" && (index >= 0 || current.hasLockingClause) {
-			reason = p.findGenerationObstacle(current)
+			reason = p.findGenerationRestriction(current)
 		}
 		if reason != "" {
 			return reason

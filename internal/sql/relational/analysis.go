@@ -53,8 +53,8 @@ type relation struct {
 	Name      string    `json:"name"`
 	Kind      InputKind `json:"kind"`
 	LeafOIDs  []uint32  `json:"leaf_oids"`
-	// Obstacle says why changes of the relation cannot be followed.
-	Obstacle string `json:"obstacle,omitempty"`
+	// Restriction says why changes of the relation cannot be followed.
+	Restriction string `json:"obstacle,omitempty"`
 	// Definition is the bound query of a view.
 	Definition     string   `json:"definition,omitempty"`
 	HasRules       bool     `json:"has_rules,omitempty"`
@@ -299,7 +299,7 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 		}
 		condition := syntax.ParseExpression(policy)
 		if !isTimelessRead(condition) || hasNode[*pg.RangeVar](condition) || len(filterSlice(bound.Functions, Function.isPure)) < len(bound.Functions) {
-			described.Obstacle = "subject to a policy that reads more than the row"
+			described.Restriction = "subject to a policy that reads more than the row"
 		}
 	}
 	if described.Definition == "" {

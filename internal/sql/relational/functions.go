@@ -158,7 +158,7 @@ func (a *analyzer) addFunctionTables(ctx context.Context, function Function, rel
 	}
 	for _, oid := range tableOIDs {
 		described, err := a.describeRelation(ctx, oid)
-		if err != nil || described.Kind != InputTable || described.Obstacle != "" || described.Definition != "" || described.HasRowSecurity {
+		if err != nil || described.Kind != InputTable || described.Restriction != "" || described.Definition != "" || described.HasRowSecurity {
 			return err
 		}
 		err = a.addRelation(ctx, oid)

@@ -77,8 +77,8 @@ func (s *scope) lowerTable(table *pg.RangeVar) relationPlan {
 	switch {
 	case described == nil:
 		reject("the system relation %s", table.Relname)
-	case described.Obstacle != "":
-		reject("%s, which is %s", described.Name, described.Obstacle)
+	case described.Restriction != "":
+		reject("%s, which is %s", described.Name, described.Restriction)
 	case described.HasRowSecurity && s.isInView:
 		reject("a view of %s, which has row security", described.Name)
 	case described.Definition != "":

@@ -136,7 +136,7 @@ func (l *lowerer) addFollower(rest *followers, statement *pg.Node, readable []st
 }
 
 func (f *followers) addTable(table *relation, name string) {
-	if table == nil || table.Definition != "" || table.Obstacle != "" || table.HasRules {
+	if table == nil || table.Definition != "" || table.Restriction != "" || table.HasRules {
 		reject("a statement that reads %s beside a writing common table expression", name)
 	}
 	f.isRowwise = false

@@ -25,7 +25,7 @@ RETURN EXISTS (SELECT FROM pgland_shadow.list_publications(target));
 
 -- Says why the consumers of a publication would miss a swap of the leaf table target. cause is NULL if the rewrite reaches them all.
 -- undeclared_name is NULL unless a declaration of that publication is what is missing.
-CREATE OR REPLACE FUNCTION pgland_shadow.find_publication_obstacle(target regclass, OUT cause text, OUT undeclared_name text)
+CREATE OR REPLACE FUNCTION pgland_shadow.find_publication_restriction(target regclass, OUT cause text, OUT undeclared_name text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   publication record;

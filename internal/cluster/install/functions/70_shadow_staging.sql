@@ -73,7 +73,7 @@ END $$;
 
 -- Returns why the leaf table target cannot be swapped, or NULL. Rules that depend
 -- on the proposal's statements are checked in Go.
-CREATE OR REPLACE FUNCTION pgland_shadow.find_obstacle(target regclass, proposal_role name) RETURNS text
+CREATE OR REPLACE FUNCTION pgland_shadow.find_restriction(target regclass, proposal_role name) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   lineage oid[] := ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target) UNION SELECT target::oid);
@@ -84,7 +84,7 @@ BEGIN
      WHERE c.oid = target AND (c.relkind <> 'r' OR c.relpersistence <> 'p' OR a.amname <> 'heap' OR c.oid < 16384)),
     (SELECT format('role "%s" has no privilege to write it', proposal_role) WHERE NOT EXISTS (
        SELECT FROM unnest(lineage) o WHERE has_any_column_privilege(proposal_role, o, 'INSERT, UPDATE') OR has_table_privilege(proposal_role, o, 'DELETE'))),
-    (pgland_shadow.find_publication_obstacle(target)).cause,
+    (pgland_shadow.find_publication_restriction(target)).cause,
     pgland_shadow.find_foreign_slot(),
     pgland_shadow.find_lost_order(target),
     (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.format_neutral_assignment(target) IS NULL),
@@ -270,11 +270,11 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland_shadow.create_copy(job bigint, target regclass, key_columns name[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET default_tablespace = '' SET lock_timeout = '500ms' AS $$
 DECLARE
-  obstacle text := pgland_shadow.find_obstacle(target, pgland_shadow.get_reading_role(job, target));
+  restriction text := pgland_shadow.find_restriction(target, pgland_shadow.get_reading_role(job, target));
   created regclass;
 BEGIN
-  IF obstacle IS NOT NULL THEN
-    RAISE 'table % cannot be swapped: %', target, obstacle USING ERRCODE = 'PL002';
+  IF restriction IS NOT NULL THEN
+    RAISE 'table % cannot be swapped: %', target, restriction USING ERRCODE = 'PL002';
   END IF;
   created := pgland_shadow.create_table_like(job, target);
   INSERT INTO pgland_shadow.relations VALUES (job, 'table', target, created, pg_relation_filenode(target), pgland_shadow.describe_copy(created));
@@ -311,7 +311,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET defa
 SET max_parallel_maintenance_workers = 0 AS $$
 DECLARE
   item record;
-  obstacle text;
+  restriction text;
   index_name text := format('index_%s_%s', job, live_index::oid);
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -322,9 +322,9 @@ BEGIN
   SELECT c.relfilenode, t.spcname, i.indrelid, r.own_oid INTO STRICT item
     FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace, pgland_shadow.relations r
     WHERE i.indexrelid = live_index AND r.job_id = job AND r.kind = 'table' AND r.live_oid = i.indrelid;
-  obstacle := pgland_shadow.find_obstacle(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid));
-  IF obstacle IS NOT NULL THEN
-    RAISE 'index % cannot be copied: %', live_index, obstacle USING ERRCODE = 'PL002';
+  restriction := pgland_shadow.find_restriction(item.indrelid, pgland_shadow.get_reading_role(job, item.indrelid));
+  IF restriction IS NOT NULL THEN
+    RAISE 'index % cannot be copied: %', live_index, restriction USING ERRCODE = 'PL002';
   END IF;
   PERFORM set_config('default_tablespace', coalesce(item.spcname, ''), true), set_config('max_parallel_maintenance_workers', worker_count::text, true),
           pgland_shadow.compress_wal('lz4'), pgland_shadow.compress_wal('zstd');

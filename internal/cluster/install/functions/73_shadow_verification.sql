@@ -54,7 +54,7 @@ BEGIN
        WHERE live.indexrelid = r.live_oid AND own.indexrelid = r.own_oid AND own.indisvalid AND own.indisready AND own.indislive
          AND t.job_id = job AND t.kind = 'table' AND t.live_oid = live.indrelid AND t.own_oid = own.indrelid) LIMIT 1),
     -- The removal of a declaration changes no object's version.
-    (SELECT cause FROM pgland_shadow.relations, pgland_shadow.find_publication_obstacle(live_oid) WHERE job_id = job AND kind = 'table' AND cause IS NOT NULL LIMIT 1));
+    (SELECT cause FROM pgland_shadow.relations, pgland_shadow.find_publication_restriction(live_oid) WHERE job_id = job AND kind = 'table' AND cause IS NOT NULL LIMIT 1));
   IF problem IS NOT NULL THEN
     RAISE '%', problem USING ERRCODE = 'PL004';
   END IF;

@@ -21,7 +21,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/control/declaration"
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -111,7 +111,7 @@ type reference struct {
 }
 
 // Inspector inspects the code of one plan. Every error that the code causes is an
-// *obstacle.Error. Only Rewrite and ListDefinitions are safe for concurrent use.
+// *unsupported.Error. Only Rewrite and ListDefinitions are safe for concurrent use.
 type Inspector struct {
 	connection *pgx.Conn
 	now        time.Time
@@ -184,7 +184,7 @@ func (i *Inspector) InspectStatement(ctx context.Context, bound *relational.Boun
 func (i *Inspector) inspectExpression(ctx context.Context, sql string) (Traits, error) {
 	expression := syntax.ParseExpression(sql)
 	if expression == nil {
-		return Traits{}, obstacle.New(obstacle.UseBuiltIns, "the expression %s cannot be parsed", sql)
+		return Traits{}, unsupported.New(unsupported.UseBuiltIns, "the expression %s cannot be parsed", sql)
 	}
 	walker := &treeWalker{Inspector: i}
 	err := walker.inspectTree(ctx, expression)
@@ -196,7 +196,7 @@ func (i *Inspector) inspectExpression(ctx context.Context, sql string) (Traits, 
 func (i *Inspector) RequireConstantExpression(ctx context.Context, sql string) error {
 	traits, err := i.inspectExpression(ctx, sql)
 	if err == nil && traits.describe() != "" {
-		return obstacle.New(obstacle.UseRanges, "the constraint or generated column %s %s", sql, traits.describe())
+		return unsupported.New(unsupported.UseRanges, "the constraint or generated column %s %s", sql, traits.describe())
 	}
 	return err
 }
@@ -205,7 +205,7 @@ func (i *Inspector) RequireConstantExpression(ctx context.Context, sql string) e
 func (i *Inspector) InspectDefault(ctx context.Context, sql string) (Traits, error) {
 	traits, err := i.inspectExpression(ctx, sql)
 	if err == nil && len(traits.TableNames) > 0 {
-		return traits, obstacle.New("List that column in the INSERT.", "the default %s %s", sql, traits.describe())
+		return traits, unsupported.New("List that column in the INSERT.", "the default %s %s", sql, traits.describe())
 	}
 	return traits, err
 }
@@ -264,7 +264,7 @@ func (i *Inspector) requireConstant(ctx context.Context, name reference) error {
 			return err
 		}
 		if traits.describe() != "" {
-			return obstacle.New(obstacle.UseBuiltIns, "function %s may be called implicitly, and %s", candidate.Name, traits.describe())
+			return unsupported.New(unsupported.UseBuiltIns, "function %s may be called implicitly, and %s", candidate.Name, traits.describe())
 		}
 	}
 	return nil
@@ -282,12 +282,12 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 		i.traits[key] = &traits
 		return traits, nil
 	case hasBegun:
-		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may be recursive", called.Name)
+		return traits, unsupported.New(unsupported.UseBuiltIns, "function %s may be recursive", called.Name)
 	case called.Definition == "" && !called.IsBuiltIn && !called.IsAggregate:
 		remedy := fmt.Sprintf("If it reads and writes no table, have an administrator run `%s`.", declaration.Pure.FormatCommand(called.Signature))
-		return traits, obstacle.New(remedy, "function %s may depend on more than its arguments", called.Name)
+		return traits, unsupported.New(remedy, "function %s may depend on more than its arguments", called.Name)
 	case called.Definition == "":
-		return traits, obstacle.New(obstacle.UseBuiltIns, "function %s may depend on more than its arguments", called.Name)
+		return traits, unsupported.New(unsupported.UseBuiltIns, "function %s may depend on more than its arguments", called.Name)
 	}
 	i.traits[key] = nil
 	for _, setting := range called.Settings {
@@ -314,7 +314,7 @@ func (i *Inspector) InspectFunction(ctx context.Context, oid uint32) error {
 	}
 	traits, err := i.inspectFunction(ctx, candidates[0], true)
 	if err == nil && len(traits.TableNames) > 0 {
-		return obstacle.New(obstacle.UseBuiltIns, "function %s %s", candidates[0].Name, traits.describe())
+		return unsupported.New(unsupported.UseBuiltIns, "function %s %s", candidates[0].Name, traits.describe())
 	}
 	return err
 }

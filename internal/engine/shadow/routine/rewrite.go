@@ -9,7 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -22,7 +22,7 @@ type functionBody struct {
 }
 
 func parseBody(called *function) (*functionBody, error) {
-	invisible := obstacle.New(obstacle.UseBuiltIns, "the SQL that function %s executes is not visible", called.Name)
+	invisible := unsupported.New(unsupported.UseBuiltIns, "the SQL that function %s executes is not visible", called.Name)
 	statements, err := syntax.Parse(called.Definition)
 	if err != nil || len(statements) != 1 {
 		return nil, invisible

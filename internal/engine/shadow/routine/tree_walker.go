@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -47,13 +47,13 @@ func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
 		return w.InspectType(ctx, name)
 	case *pg.SQLValueFunction:
 		if node.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
-			return obstacle.New("Write the value as a literal.", "it reads CURRENT_SCHEMA")
+			return unsupported.New("Write the value as a literal.", "it reads CURRENT_SCHEMA")
 		}
 		usesTime := node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
 		w.found.Add(Traits{UsesTime: usesTime, ReadsUser: !usesTime})
 	case *pg.A_Const:
 		if w.bound == nil && isClockLiteral(node.GetSval().GetSval()) {
-			return obstacle.New("Use now() or current_date.", "the literal '%s' can mean another time in each transaction", node.GetSval().GetSval())
+			return unsupported.New("Use now() or current_date.", "the literal '%s' can mean another time in each transaction", node.GetSval().GetSval())
 		}
 	case *pg.ColumnRef:
 		return w.inspectFields(ctx, node.Fields, 1)
@@ -75,7 +75,7 @@ func (w *treeWalker) inspectOperator(ctx context.Context, qualifiedName []*pg.No
 func (w *treeWalker) inspectFields(ctx context.Context, fields []*pg.Node, firstCallIndex int) error {
 	for index, name := range syntax.GetNames(fields) {
 		if slices.Contains(systemColumns, name) {
-			return obstacle.New("Identify rows by their key.", "it reads the system column %s", name)
+			return unsupported.New("Identify rows by their key.", "it reads the system column %s", name)
 		}
 		if w.bound != nil || index < firstCallIndex {
 			continue
@@ -110,7 +110,7 @@ func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
 	if name.name == "current_setting" {
 		settingName := getSettingName(call.Args)
 		if !isOrdinarySetting(settingName) {
-			return obstacle.New("Write the value as a literal.", "current_setting() may read a setting that staging changes")
+			return unsupported.New("Write the value as a literal.", "current_setting() may read a setting that staging changes")
 		}
 		w.settingNames = append(w.settingNames, settingName)
 	}
@@ -131,7 +131,7 @@ func (w *treeWalker) inspectCall(ctx context.Context, call *pg.FuncCall) error {
 			continue
 		}
 		if len(candidates) > 1 || candidate.hasOwnContext() {
-			return obstacle.New("Pass now() as an argument.",
+			return unsupported.New("Pass now() as an argument.",
 				"function %s reads the transaction's time, and is overloaded or runs under SECURITY DEFINER or a SET clause", name.name)
 		}
 		w.clockReaders[newCallReference(call)] = candidate
@@ -163,7 +163,7 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 		case IsPlainQuery(fragment.Node):
 			w.found.Add(Traits{TableNames: listTableNames(fragment.Node)})
 		default:
-			err = obstacle.New("Write what the function does as plain statements, each for all its rows.", "function %s writes or locks rows, or executes a command", called.Name)
+			err = unsupported.New("Write what the function does as plain statements, each for all its rows.", "function %s writes or locks rows, or executes a command", called.Name)
 		}
 		if err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -23,7 +23,7 @@ const (
 	eventUpdate  = 1 << 4
 )
 
-const simplifyTrigger = "Simplify the trigger. " + obstacle.UseRanges
+const simplifyTrigger = "Simplify the trigger. " + unsupported.UseRanges
 
 // Writes describes what statements do to one table.
 type Writes struct {
@@ -91,7 +91,7 @@ func (i *Inspector) InspectTriggers(
 		}
 		statements, err := syntax.Parse(record.Definition)
 		if err != nil {
-			return nil, obstacle.New(simplifyTrigger, "a trigger of %s cannot be parsed", leaf.QualifiedName)
+			return nil, unsupported.New(simplifyTrigger, "a trigger of %s cannot be parsed", leaf.QualifiedName)
 		}
 		statement := statements[0].Node.GetCreateTrigStmt()
 		// A leaf has its own copy of each row trigger of its root, and its own statement triggers do not fire.
@@ -100,7 +100,7 @@ func (i *Inspector) InspectTriggers(
 			continue
 		}
 		if !statement.Row || statement.Isconstraint || len(statement.TransitionRels) > 0 {
-			return nil, obstacle.New(obstacle.UseRanges, "it fires %s on %s, which is a statement or constraint trigger, or has a transition table",
+			return nil, unsupported.New(unsupported.UseRanges, "it fires %s on %s, which is a statement or constraint trigger, or has a transition table",
 				statement.Trigname, leaf.QualifiedName)
 		}
 		trigger := &Trigger{Name: statement.Trigname, IsBefore: statement.Timing == timingBefore, inspector: i, tables: tables, leaf: leaf, statement: statement, writes: writes}
@@ -131,7 +131,7 @@ func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
 		return err
 	}
 	if len(candidates) == 0 {
-		return obstacle.New(simplifyTrigger, "its function was dropped")
+		return unsupported.New(simplifyTrigger, "its function was dropped")
 	}
 	walker := &treeWalker{Inspector: t.inspector}
 	err = walker.inspectTree(ctx, t.statement.WhenClause)
@@ -154,7 +154,7 @@ func (t *Trigger) inspect(ctx context.Context, functionOID uint32) error {
 func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	hasOtherSetting := slices.ContainsFunc(called.Settings, func(setting string) bool { return !strings.HasPrefix(setting, "search_path=") })
 	if called.Language != "plpgsql" || called.Volatility != "v" || hasOtherSetting {
-		return obstacle.New(simplifyTrigger, "its function is not volatile PL/pgSQL, or sets more than the search path")
+		return unsupported.New(simplifyTrigger, "its function is not volatile PL/pgSQL, or sets more than the search path")
 	}
 	body, err := parseBody(called)
 	if err != nil {
@@ -172,7 +172,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	}
 	// "$user" in a search path also means the current user.
 	if slices.Contains(t.searchPath, "$user") || (called.IsDefiner && (walker.found.ReadsUser || t.searchPath == nil)) {
-		return obstacle.New(simplifyTrigger, "its function depends on the current user, directly or through its search path")
+		return unsupported.New(simplifyTrigger, "its function depends on the current user, directly or through its search path")
 	}
 	implicitFunctions, err := t.inspector.listCandidates(ctx, reference{kind: "implicit"})
 	if err != nil {
@@ -188,7 +188,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 		t.findAssignments(body)
 	}
 	if len(t.Queries)+t.actionCount > 0 && strings.Contains(strings.ToLower(t.source), "use_variable") {
-		return obstacle.New(simplifyTrigger, "its function has #variable_conflict use_variable")
+		return unsupported.New(simplifyTrigger, "its function has #variable_conflict use_variable")
 	}
 	return t.extractActions(called, body)
 }

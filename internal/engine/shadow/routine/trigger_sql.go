@@ -10,7 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pgland/pgland/internal/engine/shadow/obstacle"
+	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -118,7 +118,7 @@ func (t *Trigger) addFragment(fragment *pg.Node) error {
 		target := t.findTable(insert.Relation.Schemaname, insert.Relation.Relname)
 		isPlain := insert.OnConflictClause == nil && len(insert.ReturningList) == 0 && insert.Override != pg.OverridingKind_OVERRIDING_USER_VALUE
 		if !isPlain || insert.WithClause != nil || target == nil || target.OID != target.RootOID {
-			return obstacle.New(simplifyTrigger, "its INSERT has WITH, ON CONFLICT, OVERRIDING USER VALUE or RETURNING, or its target is not a table")
+			return unsupported.New(simplifyTrigger, "its INSERT has WITH, ON CONFLICT, OVERRIDING USER VALUE or RETURNING, or its target is not a table")
 		}
 		columns := slices.DeleteFunc(target.ListColumnNames(), func(name string) bool {
 			return len(insert.Cols) > 0 && !slices.ContainsFunc(insert.Cols, func(column *pg.Node) bool { return column.GetResTarget().Name == name })
@@ -127,7 +127,7 @@ func (t *Trigger) addFragment(fragment *pg.Node) error {
 		fragment = insert.SelectStmt
 	}
 	if fragment != nil && !IsPlainQuery(fragment) {
-		return obstacle.New(simplifyTrigger, "its function locks rows, or executes another command than SELECT, INSERT, UPDATE or DELETE")
+		return unsupported.New(simplifyTrigger, "its function locks rows, or executes another command than SELECT, INSERT, UPDATE or DELETE")
 	}
 	var err error
 	syntax.Walk(fragment, func(node any) bool {
@@ -157,7 +157,7 @@ func (t *Trigger) qualifyTables(root *pg.Node) (tables []*catalog.Table, err err
 		}
 		table := t.findTable(relation.Schemaname, relation.Relname)
 		if table == nil {
-			err = obstacle.New(simplifyTrigger, "its function reads %s, which is a view or a temporary or system table", relation.Relname)
+			err = unsupported.New(simplifyTrigger, "its function reads %s, which is a view or a temporary or system table", relation.Relname)
 			return false
 		}
 		relation.Schemaname = table.Schema
@@ -193,7 +193,7 @@ func (t *Trigger) extractActions(called *function, body *functionBody) error {
 	t.source = source.String() + t.source[offset:]
 	usesOutcome := body.HasExceptionHandler || slices.ContainsFunc(words, func(next word) bool { return next.text == "found" })
 	if len(t.Actions) != t.actionCount || (t.actionCount > 0 && usesOutcome) {
-		return obstacle.New(simplifyTrigger, "its function has an UPDATE or a DELETE together with WITH, FOUND or an exception handler")
+		return unsupported.New(simplifyTrigger, "its function has an UPDATE or a DELETE together with WITH, FOUND or an exception handler")
 	}
 	return nil
 }
@@ -201,7 +201,7 @@ func (t *Trigger) extractActions(called *function, body *functionBody) error {
 func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	statements, err := syntax.Parse(sql)
 	if err != nil {
-		return nil, obstacle.New(simplifyTrigger, "its function has RETURNING ... INTO")
+		return nil, unsupported.New(simplifyTrigger, "its function has RETURNING ... INTO")
 	}
 	action := &Action{Name: name}
 	action.node = replaceFields(statements[0].Node, func(field Field) string {
@@ -216,7 +216,7 @@ func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	}
 	update := action.node.GetUpdateStmt()
 	if len(update.GetFromClause()) > 0 {
-		return nil, obstacle.New(simplifyTrigger, "its function has UPDATE ... FROM")
+		return nil, unsupported.New(simplifyTrigger, "its function has UPDATE ... FROM")
 	}
 	action.Target = tables[0]
 	action.ReadTables = tables[1:]

@@ -101,7 +101,7 @@ export function createActions(proposal, identity) {
       title: "Land this proposal?",
       text: delay ? `${summary} ${delay}` : `${summary} It is executed on the primary ${isPending || !proposal.rehearsal ? "as soon as it is rehearsed and approved" : "now"}.`,
     }),
-    isPending && !findApprovalObstacle(proposal, identity) && createButton("approve", proposal.land_requested && isLastApprover && !delay ? "Approve and land" : "Approve", "primary", {
+    isPending && !findApprovalBlocker(proposal, identity) && createButton("approve", proposal.land_requested && isLastApprover && !delay ? "Approve and land" : "Approve", "primary", {
       title: "Approve this proposal?",
       text: `${summary} ${isLastApprover ? "" : "It needs a further approval after yours. "}${delay ?? (proposal.land_requested ? `Its landing is requested, and starts ${isLastApprover ? "now" : "then"}.` : "It lands when that is requested, which may be at once.")}`,
     }, { review_hash: proposal.review_hash }),
@@ -116,8 +116,8 @@ function isSubmitter(proposal, identity) {
   return includesPerson([proposal.submitter], identity);
 }
 
-// findApprovalObstacle says why identity cannot approve proposal, or returns undefined.
-export function findApprovalObstacle(proposal, identity) {
+// findApprovalBlocker says why identity cannot approve proposal, or returns undefined.
+export function findApprovalBlocker(proposal, identity) {
   return [
     [isSubmitter(proposal, identity), "you submitted it"],
     [includesPerson([proposal.acts_for], identity), "its submitter acts for you"],

@@ -1,6 +1,6 @@
 // One proposal: its outcome, its file and its report.
 
-import { createActions, findApprovalObstacle } from "./actions.js";
+import { createActions, findApprovalBlocker } from "./actions.js";
 import { callAPI, poll } from "./api.js";
 import { createDependenciesBanner, describeDelay, loadPredecessor } from "./dependencies.js";
 import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
@@ -38,15 +38,15 @@ function createOutcome(proposal, identity, events) {
       verdict.fence_ms > limitMilliseconds && `The limit of ${limitMilliseconds} ms applies to a customer's wait. A fence may last longer while nobody waits for it.`);
   }
   if (needsApproval(proposal)) {
-    const obstacle = findApprovalObstacle(proposal, identity);
+    const blocker = findApprovalBlocker(proposal, identity);
     const { approvers = [], unmet_requirements: requirements = [] } = proposal.approval;
     const lapsedApprover = events.find(({ action, actor }) => action === "approved" && !approvers.some((name) => name.toLowerCase() === actor.toLowerCase()))?.actor;
-    return createBanner("warning", `Waiting for ${obstacle ? "approval by another person" : "your approval"}. Nothing is written yet.`,
+    return createBanner("warning", `Waiting for ${blocker ? "approval by another person" : "your approval"}. Nothing is written yet.`,
       `${summarizeResult(proposal)} ${describeDelay(proposal) ?? (proposal.land_requested ? "It lands as soon as it is approved." : "")}`,
       approvers.length > 0 && `Approved so far by ${approvers.join(", ")}.`,
       ...requirements.map(describeRequirement),
       lapsedApprover && `The approval by ${lapsedApprover} no longer counts, because their token has expired, was revoked or has lost access.`,
-      obstacle && `You cannot approve it, because ${obstacle}.`);
+      blocker && `You cannot approve it, because ${blocker}.`);
   }
   if (proposal.state === "rehearsed" && !proposal.land_requested) {
     return createBanner("active", "Ready to land. Nothing is written yet.", summarizeResult(proposal), describeDelay(proposal));

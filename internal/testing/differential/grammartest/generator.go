@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// shadowObstacles are the features that keep most proposals of a scenario from the plan "shadow".
-var shadowObstacles = []string{
+// shadowRestrictions are the features that keep most proposals of a scenario from the plan "shadow".
+var shadowRestrictions = []string{
 	"keyless table", "inheritance", "column privileges", "schema without usage", "row security", "loop", "branch", "exception handler", "dynamic SQL",
 	"constraint trigger", "statement trigger", "transition table", "rule", "syntax setting", "replica identity", "forbidden statement", largeObjectRead,
 }
@@ -45,7 +45,7 @@ func newGenerator(seed uint64) *generator {
 	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), features: map[string]bool{}, current: &Case{}}
 	g.featurePercent = pickItem(g, []int{25, 40, 60, 85})
 	g.favorsShadow = seed%2 == 0
-	for _, name := range shadowObstacles {
+	for _, name := range shadowRestrictions {
 		if g.favorsShadow && g.drawPercent(90) {
 			g.features[name] = false
 		}

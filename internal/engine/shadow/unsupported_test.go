@@ -8,7 +8,7 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const obstaclesSQL = `
+const restrictionsSQL = `
 	CREATE TABLE published (id int PRIMARY KEY, value int); INSERT INTO published VALUES (1, 1);
 	CREATE PUBLICATION warehouse FOR TABLE published;
 	CREATE TABLE slugs (id int PRIMARY KEY, title text, slug text UNIQUE); INSERT INTO slugs VALUES (1, 'a', 'a');
@@ -39,8 +39,8 @@ const obstaclesSQL = `
 	CREATE FUNCTION add_risk(bigint, text) RETURNS bigint IMMUTABLE RETURN $1 + (SELECT max(risk) FROM customers);
 	CREATE OPERATOR ### (LEFTARG = bigint, RIGHTARG = text, FUNCTION = add_risk)`
 
-func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
-	f := newFixture(t, obstaclesSQL)
+func TestRestrictionsAreReportedByTheRehearsal(t *testing.T) {
+	f := newFixture(t, restrictionsSQL)
 	for _, test := range [][2]string{
 		{`UPDATE accounts SET handle = handle - 1`, "a unique value that another row has"},
 		{`UPDATE accounts SET handle = -handle; UPDATE accounts SET handle = handle - 9000`, "cannot check their unique"},
@@ -79,11 +79,11 @@ func TestObstaclesAreReportedByTheRehearsal(t *testing.T) {
 		{`UPDATE ruled SET value = value + 1`, "the rule announce"},
 		{`UPDATE derived SET value = value + 1`, "relispartition = false"},
 	} {
-		obstacle := f.rehearse(test[0]).Evidence.Shadow.Obstacle
-		if assert.NotNil(t, obstacle, test[0]) {
-			assert.Equal(t, model.ReasonUnsupported, obstacle.Reason)
-			assert.Contains(t, obstacle.Message, test[1], test[0])
-			assert.NotEmpty(t, obstacle.Hint)
+		restriction := f.rehearse(test[0]).Evidence.Shadow.Restriction
+		if assert.NotNil(t, restriction, test[0]) {
+			assert.Equal(t, model.ReasonUnsupported, restriction.Reason)
+			assert.Contains(t, restriction.Message, test[1], test[0])
+			assert.NotEmpty(t, restriction.Hint)
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 
 const loginTimeout = 2 * time.Second
 
-// ListObstacles returns the faults of a current installation that keep proposals from landing. pool logs in as the service role.
-func ListObstacles(ctx context.Context, pool *primary.Pool) (obstacles []string, err error) {
+// ListBlockers returns the faults of a current installation that keep proposals from landing. pool logs in as the service role.
+func ListBlockers(ctx context.Context, pool *primary.Pool) (blockers []string, err error) {
 	i := &inspection{pool: pool}
 	for _, check := range []func(context.Context) error{
 		i.checkEventTriggers, i.checkPublications, i.checkProposalRoles, i.checkReadOnlyRoles, i.checkLoginTriggers,
@@ -27,10 +27,10 @@ func ListObstacles(ctx context.Context, pool *primary.Pool) (obstacles []string,
 	}
 	for _, finding := range i.findings {
 		if finding.Level == LevelError {
-			obstacles = append(obstacles, finding.Message+". "+finding.Fix)
+			blockers = append(blockers, finding.Message+". "+finding.Fix)
 		}
 	}
-	return obstacles, nil
+	return blockers, nil
 }
 
 // checkRunnerLogins logs in as each runner with the pool's password. Only a rejection by PostgreSQL is a finding.

@@ -1,10 +1,10 @@
-// Package obstacle defines the error with which the shadow strategy declines a
+// Package unsupported defines the error with which the shadow strategy declines a
 // proposal. The proposal then lands by a plan that runs its SQL unchanged.
-package obstacle
+package unsupported
 
 import "fmt"
 
-// The remedies that several obstacles suggest.
+// The remedies that several restrictions suggest.
 const (
 	UseRanges    = "If it need not be atomic, add -- pgland:batch TABLE to land it as a series."
 	UseBuiltIns  = "Write the expression with built-in functions, or read the tables with a join."

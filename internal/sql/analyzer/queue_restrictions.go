@@ -11,7 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// The functions of this file whose names end in Obstacle return a QueueError.Reason, or "".
+// The functions of this file whose names end in Restriction return a QueueError.Reason, or "".
 
 var (
 	// unorderedAggregates do not depend on the order of their input.
@@ -44,8 +44,8 @@ func (c invokedCode) usesData() bool {
 	return slices.ContainsFunc(c.accesses, func(current *access) bool { return current.kind != accessImage || len(current.listUsedColumns()) > 0 })
 }
 
-// findUpdateObstacle checks invariants 1 and 3 of queue.go.
-func (p *queuePlanner) findUpdateObstacle(update *write) string {
+// findUpdateRestriction checks invariants 1 and 3 of queue.go.
+func (p *queuePlanner) findUpdateRestriction(update *write) string {
 	if update.operation == operationDelete {
 		return "the same code deletes rows of it"
 	}
@@ -100,8 +100,8 @@ func (w *write) isVisibleTo(reader *access) bool {
 		(w.operation != operationUpdate || sliceset.ContainsAny(w.columns, reader.listUsedColumns()))
 }
 
-// findStatementObstacle checks invariants 2 and 4 of queue.go for an access that needs the copy.
-func (p *queuePlanner) findStatementObstacle(current *access) string {
+// findStatementRestriction checks invariants 2 and 4 of queue.go for an access that needs the copy.
+func (p *queuePlanner) findStatementRestriction(current *access) string {
 	location := current.location
 	update := location.Fragment.Node.GetUpdateStmt()
 	query := location.Fragment.Node.GetSelectStmt()
