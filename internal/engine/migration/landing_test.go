@@ -3,6 +3,7 @@ package migration_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -210,6 +211,14 @@ func TestRenamedObjectIsStillTheExistingOne(t *testing.T) {
 	_, err := rehearser.Apply(t.Context(), f.parseMigration(`ALTER TABLE plans RENAME TO offers; ALTER TABLE offers RENAME name TO label`).Sections[0].SchemaStatements)
 	require.NoError(t, err)
 	require.Equal(t, []string{"public.offers", "public.plans"}, rehearser.ChangedTables)
+
+	// The rows of a new child are rows of its ancestors.
+	for _, name := range []string{"offers", "child_of_offers"} {
+		rehearser.ChangedTables = nil
+		_, err = rehearser.Apply(t.Context(), f.parseMigration(fmt.Sprintf(`CREATE TABLE child_of_%s () INHERITS (%[1]s)`, name)).Sections[0].SchemaStatements)
+		require.NoError(t, err)
+		require.Subset(t, rehearser.ChangedTables, []string{"public.offers", "public.child_of_" + name})
+	}
 	for _, sql := range []string{`GRANT SELECT ON offers TO PUBLIC`, `GRANT SELECT (label) ON offers TO PUBLIC`} {
 		_, err = rehearser.Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
 		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "would change the privileges")

@@ -29,7 +29,7 @@ type Rehearser struct {
 	// ProposalID makes the steps' markers unique.
 	ProposalID string
 
-	// ChangedTables names the tables that Apply has created or altered, or the roots of such partitions.
+	// ChangedTables names the tables that Apply has created or altered, or the roots of such partitions, and the tables from which they inherit.
 	ChangedTables []string
 
 	// unrepeatableColumns have another value in the existing rows of the primary than in those of the branch.
@@ -116,8 +116,10 @@ func (r *Rehearser) applyStatement(ctx context.Context, current *session, statem
 		r.ChangedTables = append(r.ChangedTables, name)
 	}
 	err = current.GetConnection().QueryRow(ctx, `
+		WITH RECURSIVE changed (oid) AS (
+		  SELECT pg_catalog.unnest($1::pg_catalog.oid[]) UNION SELECT inhparent FROM changed JOIN pg_catalog.pg_inherits ON inhrelid = changed.oid)
 		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_catalog.pg_partition_root(changed), changed) FROM pg_catalog.unnest($1::pg_catalog.oid[]) changed)
+		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_catalog.pg_partition_root(oid), oid) FROM changed)
 		  UNION SELECT pg_catalog.unnest($2::pg_catalog.text[]) ORDER BY 1)`, schemastep.ListChangedTables(observation.Before, actual), r.ChangedTables).Scan(&r.ChangedTables)
 	return steps, err
 }
