@@ -76,3 +76,15 @@ by exactly the rehearsed amount. The rule allows that.
 That was a denylist, and it missed four kinds of copy: a computed temporary table, an updated one, another permanent table and a setting.
 It was replaced by an allowlist: the other side consists of the file's constants. No verdict of the earlier cases changed, except the one that
 allowed a subquery on another table. The corpus was not run again.
+
+## Long runs
+
+| Check | Result |
+| --- | --- |
+| The corpus benchmark at fcce893b, under traffic | 9 of 302 were refused with `overwrite`, against 3 under the earlier rule. 282 landed, against 283. |
+| 5,000 new cases under each of `direct`, `optimistic`, queued updates, `shadow` and a series, from the seeds 700000, 710000 and so on | No lost write. The binaries were those of 2497d044, or had the fix below. |
+| A second model tester, on 50 new proposals | 48 verdicts predicted. In an hour it found one lost `NULL`: the customer had also changed the row's key, which makes the row new. The manual now says so. |
+
+The queued run first stopped at the seed 700688, where no attempt ever succeeded. A `BEFORE` trigger changed a column that a queued statement read, but only
+in a row that a customer had closed since the rehearsal. The copy has no triggers, so each attempt reported it as stale. Counting all stale copies would have
+abandoned the queue on really busy rows. Each error now has a digest of the copied values, and five equal ones in a row end the queue.

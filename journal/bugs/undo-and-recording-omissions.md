@@ -19,3 +19,11 @@ Such a session is now rejected, because `SET CONSTRAINTS` cannot tell the two ap
 
 Long runs of the two undo property tests failed within 100 cases of new seeds. Both failures were in their models, which predated the rules for
 counters and reinserted rows. The fixed seed of the test suite had hidden that.
+
+After the fixes, with new seeds and no wrong result:
+
+| Property test | Cases | False refusals |
+| --- | --- | --- |
+| Undo against a three-way merge | 2,000 | The test allows none |
+| Undo against the inverse in plain SQL | 2,000 | 20. Another 194 needed the printed directive. |
+| Recorded programs against plain SQL | 2,000 | 436, of which 245 had rolled back a write |
