@@ -239,7 +239,7 @@ In an earlier run, SERIALIZABLE committed 94 of 407 within three attempts, and 3
 | --- | --- | --- |
 | Hot row: all land, p99 at most 250 ms | `run hot-row` | Met |
 | A burst of 50 ends in 10 s | `run burst` | Met at 42,000/s. **Missed** in five runs of six at 60,000/s, with bursts of 26 to over 70 s ([causes](landing-latency.md)). |
-| 99.9% of small and medium proposals land | `run vacuum`, `run day` | Met on 250 MB. **Missed** on [50 GB](../docs/design/benchmarks.md#50-gb): 99.6% without faults. |
+| 99.9% of small and medium proposals land | `run vacuum`, `run day` | Met on 250 MB. **Missed** on [50 GB](#50-gb): 99.6% without faults. |
 | Large proposals land | `run large` | 6 of 6 at 6,000/s on 8 cores. See [large-changes.md](../docs/design/large-changes.md). |
 | Small: p99 at most twice the bare time | `run mixed --submitters 1` | **Missed**: 3.6 times. [The floor](landing-latency.md) is the bare time plus five messages. |
 | Medium: twice the bare time plus 100 ms | The same | **Missed**: 331 ms against 304 |
@@ -260,3 +260,192 @@ Commit cf526ad and 8ac9db6 alternately on one 8-core machine, whose speed varied
 | 21 | 465 / 7,401 | 71 / 634 | 271, 166 | 59 s, 40 s |
 | 22 | 240 / 7,930 | 41 / 227 | 291, 161 | Over 100 s, 21 s |
 | 23 | 44 / 243 | 30 / 154 | 166, 165 | 18 s, 14 s |
+
+## Long runs and separate machines
+
+These single runs used earlier versions of the landing engine, and a load without reports or DDL. They have not been repeated.
+Pairs are p50 / p99 in ms, on PostgreSQL 18.6. Older figures are in the [journal](benchmark-runs.md).
+
+### Rehearsals left open
+
+`run mixed --rate 8000 --proposals 60 --submitters 60 --review 30m` on 8 cores: all 57 valid proposals landed, and
+the slowest seal took 11 ms. The leader's memory reached 464 MiB after 12 minutes and 465 MiB after 30,
+which extrapolates to 490 MiB after eight hours.
+
+![Latencies, memory and retained WAL during 30 minutes with open rehearsals](../docs/benchmarks/open-rehearsals.svg)
+
+### Separate machines
+
+`run mixed --existing --rate 6000 --proposals 300 --seed 11`. Five database nodes with `ANY 2` (8 cores for the primary,
+2 for each standby), a branch host, and a machine with the server and the load. The links are
+software tunnels with an added delay. Latencies are those of small proposals.
+
+| Nominal round trip (measured) | Landed | Failed attempts | Fence | Land to verdict | Bare | Verdict to effect | Customers' p99.9 | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 ms (1.7) | 269 of 269 | 1 | 9.2 / 21 | 58 / 346 | 12 / 39 | 44 / 97 | 17, 56 | 24 to 32 |
+| 5 ms (6.6) | 269 of 269 | 14 | 19 / 31 | 148 / 1,750 | 34 / 69 | 71 / 187 | 279, 2,142 | 25 to 34 |
+
+The medians' slopes give 2 round trips for a fence, 18 from `land` to the verdict including queues, and 4.5
+for the bare transaction.
+
+### 50 GB
+
+Two runs of `run soak` on [separate machines](../docs/design/benchmarks.md#running-on-separate-machines), with every small and medium kind. The primary, the branch host and the
+driver had 8 AMD EPYC cores and 32 GB each, about 2 ms apart. **The rate is not the reference load's:** without pgland, the cluster
+sustained 19,600 writes/s, and the first run uses 70% of that.
+
+| | 32 GB of memory, until the faults | 4 GB of memory on the primary |
+| --- | --- | --- |
+| Flags | `--rate 13700 --proposals 1400 --bursts 8 --duration 34m --seed 7301 --expect-faults` | `--rate 6000 --proposals 1000 --bursts 4 --duration 30m --seed 7302` |
+| Standbys | 8 cores | 2 cores |
+| Customers' writes/s for 30 minutes | 13,668 | 5,997 |
+| Their p99.9 in intervals of 5 to 6 s: median, worst | 94 ms, **10 s** | 55 ms, 202 ms |
+| Scans of the whole ledger that landed | **0 of 5** | **0 of 4** |
+| Other valid proposals that landed | All | All 1,044 |
+| Land request to verdict, from the database's timestamps | 66 ms / 19 s | 49 ms / 35 s |
+| Submission to verdict, likewise | 2.1 s / 36 s | 0.8 s / 40 s |
+| Bursts of 50 | 5 to 17 s | 4 to 6 s |
+| Leader's memory, from minute 6 | 568 to 588 MB | 550 to 568 MB |
+| WAL retained for pgland | At most 728 MB | At most 540 MB |
+| Branch host's disk | Grew by 7.1 GB in 15 minutes, **and by 1.3 GB in the next 15** | Grew by 4.5 GB in 18 minutes, and then stayed level |
+| Growth of the database | 1.6 GB | 0.6 GB |
+| Checker, for the whole run | **At least 20 violations of P5, up to 163 ms**, and no other listed. The storage check did not finish. | P1 to P4 held. **One violation of P5.** The storage check did not finish. |
+
+Each run ends as failed, because three ledger scans had no verdict after 15 minutes. That defect was fixed during the runs. Such scans [now land](#slow-searches-on-50-gb).
+
+The first run's listed violations all came one to four minutes after the failover. In most, the landing waited for PostgreSQL's
+multixact locks or for a CPU. In the second run's, a customer waited 54 to 62 ms, while both the landing and its watchdog were reading from the disk
+([guarantees](../docs/design/guarantees.md#what-they-assume)). In the second run, the hot row's own p99.9 was 9.5 s.
+
+A slow landing holds a snapshot, which slows the busy rows. In the first run, customers fell 10 s behind for two minutes while
+scans of 7 to 19 s followed each other. In 40 of its 318 intervals their p99.9 was over 1 s.
+
+At minute 30 of the first run, during a burst, the leader was killed, and the primary 4 s later. A standby was promoted after 0.8 s, and
+the next proposal landed within 0.5 s of that. **The cluster then did not recover its rate.** Three ledger scans and other slow landings kept snapshots open, and customers
+had 4,600 to 13,000 writes/s for nine minutes. With no slow landing left they had 11,200, with 88% of the new primary's CPU in use. How much
+of that is the machine was not established.
+
+| Slowest valid proposals after the faults | Submit to verdict | Outcome |
+| --- | --- | --- |
+| Three ledger scans | 486 to 766 s | One refused for `contention`, two cancelled |
+| Nine that write the five busiest rows, and three others | 406 to 629 s | Cancelled to end the run |
+| A scan of `customers` | 524 s | Refused for `contention` |
+| The slowest that landed, four members of the burst | 537 to 611 s | Landed |
+
+Over the whole run, 1,586 of 1,605 valid proposals landed (98.8%).
+
+![Latencies, memory and disk use on 50 GB, with the faults at 1,815 s](../docs/benchmarks/50gb.svg)
+
+![The same with 4 GB of memory](../docs/benchmarks/50gb-little-memory.svg)
+
+### Slow searches on 50 GB
+
+One run of 42 minutes measured [slow searches](../docs/design/slow-searches.md) on the same machines, with 2-core standbys and both servers on the primary's machine.
+The load was **6,000 writes/s**, 41% of what the cluster sustained without pgland. Parallel queries were off. The servers had an added timing log.
+
+```sh
+bin/pgland-bench run ledger-check --existing --work-dir /srv/checker --no-storage-check --connections 64 --rate 6000 --duration 36m --submitters 3 --timeout 15m
+# These ran beside it, under its load and its checker
+bin/pgland-bench run long-search --existing --no-checker --rate 12 --seed 2 --search-cost 33 --timeout 60m
+bin/pgland-bench run live-credit --existing --no-checker --rate 12 --seed 3 --proposals 1    # and seeds 4 and 5
+```
+
+| Scenario | Rehearsal | Landed | Land to verdict | Target | Oldest pgland transaction (target: 1 s) |
+| --- | --- | --- | --- | --- | --- |
+| `ledger-check` | 140 to 348 s | 20 of 20 | 15 under 0.9 s, two at 3.5 and 4.1 s, **three at about 400 s** | 5 s: **missed** | **1.5 s**, during repeated tries |
+| `long-search` | 40 minutes | **0 of 1** | Refused for `contention` after 126 s | 5 s: **missed** | **1.4 s** or more, likewise |
+| `live-credit` | 79 to 166 s | 3 of 3, in place | 3.3, 3.7 and 6.3 s | 3 s: **missed** | 2.6 s |
+
+The checker re-executed 500 landings among 15.8 million writes, without its storage check, and found no violation of P2 to P4. Its 20 reports of P1 name the ten
+proposals of the later runs below, which landed after its log had ended. **P5 failed at the client**: customers' p99.9 rose from 69 to 279 ms, although no lock wait was shown to exceed 50 ms.
+
+The hot row kept 98.9% of its rate. It once fell 10 s behind, while the benchmark's own query for an invariant held a snapshot.
+
+The three slow landings verified another schedule after a few failed fences, which repeats the check on a branch. In `long-search` the view was
+current, and the first attempt began at once, but an overestimate of the lock time interrupted every try. The planner now retries before a long verification,
+and corrects that estimate. **The whole run was not repeated with those changes.** These ran with them, alone, at `--rate 6000` and without the checker:
+
+| Command after `run` | Rehearsal | Landed | Land to verdict | Oldest pgland transaction | Hot row's rate |
+| --- | --- | --- | --- | --- | --- |
+| `long-search --seed 8 --search-cost 24` | 9 minutes | 1 of 1 | 2.3 s | **1.2 s** | 100% |
+| `live-credit --seed 9 --proposals 7` | 19 to 49 s | 7 of 7, in place | Four at 2.1 to 2.6 s; **3.1, 10 and 42 s** | 4.0 s | 100% |
+
+That `live-credit` run **failed P5 at the client**: the hot row's p99.9 rose from 44 to 112 ms. The driver was validating the earlier run meanwhile, at up to 96% CPU.
+
+## The scorecard of fa63575d
+
+The figures are those of fa63575d. Commas separate runs, and times are in ms unless stated. Every result was right, and every target for a proposal's time was missed.
+The [journal](scorecard.md#comparison-with-a5fdc7fd) has the runs of an earlier version that alternated with these.
+
+### At 40,000 writes/s
+
+```sh
+bin/pgland-bench scorecard --parts single,hot-row,burst,credit --rate 40000 --hot-row-rate 1600 --quiet 3s --deadline 10s --branch-dir /dev/shm
+```
+
+| Part | Figure | Three runs | Customers' p99.9 (hot row) |
+| --- | --- | --- | --- |
+| Without proposals | | | 9 (5), 10 (4), 8 (4) |
+| `single` | `land` to verdict, p50 / p99 | 45 / 80, 39 / 88, 45 / 385 | 17 (19), 13 (14), 17 (20) |
+| | Time to a branch, p50 / p99 | 355 / 630, 343 / 658, 347 / 587 | |
+| `hot-row` | `land` to verdict, p50 / p99 | 37 / 127, 56 / 297, 37 / 119 | 11 (15), 17 (17), 10 (13) |
+| `burst` | All 44 landed after, in s | 5.3, 5.8, 4.5 | 27 (33), 28 (30), 18 (27) |
+| `credit` | Outcome of all three | No verdict within 10 s | 59 (**84**), 41 (48), 26 (33) |
+| All | Steal time, in CPU seconds | 10, 30, 3 | |
+
+P5 failed in one `credit`, and held in the other eleven parts.
+
+### At the default 56,600 writes/s
+
+```sh
+bin/pgland-bench scorecard --parts single,hot-row,burst --rate 56600 --hot-row-rate 1600 --quiet 3s --deadline 8s --branch-dir /dev/shm --standby-wal-dir /dev/shm
+```
+
+**pgland does not reliably keep P5 at this rate on this machine.** It held in the first of these two runs. It failed in all five runs of a slightly earlier commit, which had 7 to 45 s of steal time; two of them kept the gate armed, and one had all WAL on disk.
+The standbys' WAL was in memory, because the machine has one disk, so their flushes took no time. PostgreSQL alone had a p99.9 of 10 ms in that layout.
+
+| Part | Figure | With 7 s of steal time | With 95 s |
+| --- | --- | --- | --- |
+| Without proposals | Customers' writes/s, and p99.9 | 56,500 and 9 | 54,900 and 357 |
+| `single` | `land` to verdict, p50 / p99 | 44 / 62 | 48 / 1,633 |
+| | Customers' writes/s, and p99.9 | 56,500 and 23 | 38,200 and **4,768** |
+| `hot-row` | `land` to verdict, p50 / p99 | 97 / 569 | 64 / 458 |
+| | Customers' writes/s, and p99.9 | 56,500 and 25 | 26,300 and **10,830** |
+| `burst` | Landed, of 44 | All in 5.8 s | 11 in 8 s |
+| | Customers' writes/s, and p99.9 | 56,500 and 36 | 33,800 and **11,469** |
+
+In the first run, the primary used 10.7 cores without proposals and 12.2 with them, and the branch host 1.2 and 2.8.
+Once commits slow down, customers [queue for the busiest accounts](scorecard.md#why-customers-fall-behind-at-56600), and their rate stays near 30,000.
+`failover`, `large` and `backfill` were not measured with this version.
+
+## The corpus before the rewrites
+
+`pgland-bench corpus corpus/APPLICATION --timeout 60s` ran each proposal of [the corpus](../docs/design/benchmarks.md#the-corpus) once, in three parts, before the last changes of the overwrite rule and of the rewrites.
+The four applications ran at the same time, each on 8 of 32 AMD EPYC cores, with their files in memory. Of the checker's report, only P1 was kept, and it had no violation.
+
+| Rows written | Landed with default settings |
+| --- | --- |
+| Under 100 | 81 of 83 |
+| Under 100,000 | 194 of 210 |
+| More, or unknown | 8 of 9 |
+| All | **283 of 302 (94%)** |
+
+Nine misses ran out of time, seven were refused for contention, and three were needlessly refused with `overwrite`. Customers' p99.9 was 14 to 34 ms in two parts.
+In the third, which has both small misses, the virtual machine waited for its host's CPUs, and p99.9 was 313 ms to **2.8 s**.
+
+## Comparison with 2497d044
+
+The scorecard ran alternately on 32 cores at 40,000 writes/s. P5 held in every part of both versions.
+
+| Figure | 2497d044 | cd22175b |
+| --- | --- | --- |
+| `single`, p50 / p99 in ms | 39 / 588, 36 / 135 | 42 / 866, 36 / 378, 36 / 515 |
+| `hot-row`, likewise | 36 / 84, 36 / 104 | 39 / 253, 30 / 60, 34 / 82 |
+| `burst`, in s | 4.8, 4.4 | 4.8, 3.5, 4.9 |
+| `credit`, in s | Over 20, 17.2 | 13.4, 14.0, 12.6 |
+| `failover`, in s | 9.6, 8.7 | 8.8, 11.2, over 20 |
+| `large` from `land`, and `backfill`, in s | 19 and 7.5 | 31 and 10.5 |
+
+Only the credit gained. `failover` and `large` may have become slower; the runs are too few to tell, and no cause was examined.
+
+A run of `large-change --rows 10000000 --steps backfill,live --rate 42000` is void. It had 492 s of steal time, customers got 27,600 writes/s before the first step, and the backfill had not ended after 346 s.

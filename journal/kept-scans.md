@@ -2,7 +2,7 @@
 
 A view used to be scanned after `land`, so a long search delayed the verdict by its own duration, and verification repeated it.
 The rehearsal's scan is now kept and brought forward by key. The [manual](../docs/design/slow-searches.md) has the mechanism, and
-[benchmarks](../docs/design/benchmarks.md#slow-searches-on-50-gb) the result. The figures here are from single trials on that 50 GB cluster, at 10,200 writes/s.
+[benchmarks](benchmark-runs.md#slow-searches-on-50-gb) the result. The figures here are from single trials on that 50 GB cluster, at 10,200 writes/s.
 
 ## Where the old rows are
 

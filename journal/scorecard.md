@@ -148,7 +148,7 @@ We have not measured how much remains when the branch host and the standbys have
 
 ## Comparison with a5fdc7fd
 
-The versions alternated, with the commands in [the manual](../docs/design/benchmarks.md#figures). Times are in ms unless stated.
+The versions alternated, with the commands in [the manual](benchmark-runs.md#the-scorecard-of-fa63575d). Times are in ms unless stated.
 
 | Rate | Figure | a5fdc7fd | fa63575d |
 | --- | --- | --- | --- |
