@@ -83,7 +83,7 @@ func TestMirrorTrialExcludesTheSetupOfItsTransaction(t *testing.T) {
 		    PERFORM setval('public.last_transaction_id', txid_current()), pg_sleep(0.007);
 		  END IF;
 		  RETURN pgland_shadow.take_next_number(job); END$$`)
-	f.afterMirrorStart = func() { assert.Empty(t, f.queryText(`SELECT restriction FROM pgland_shadow.mirrors`)) }
+	f.afterMirrorStart = func() { assert.Empty(t, f.queryText(`SELECT obstacle FROM pgland_shadow.mirrors`)) }
 	f.requireLanded(f.newLanding(f.submit(creditChange)))
 	require.Nil(t, f.afterMirrorStart)
 	assert.Equal(t, "true", f.queryText(`SELECT is_called FROM last_transaction_id`))
