@@ -42,12 +42,16 @@ BEGIN
          AND NOT starts_with(prosrc, 'BEGIN PERFORM pgland.reject_call('));
 END $$;
 
+-- Refers to pg_logical_emit_message by its OID, which disable_functions leaves to superusers.
+CREATE OR REPLACE FUNCTION pgland.emit_schema_message(object_oid oid) RETURNS pg_lsn LANGUAGE sql
+RETURN pg_logical_emit_message(true, 'pgland.schema', object_oid::text);
+
 CREATE OR REPLACE FUNCTION pgland.record_schema_change(objects oid[] DEFAULT '{0}') RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   INSERT INTO pgland.schema_changes VALUES (1);
   INSERT INTO pgland.object_changes SELECT unnest(objects), 1;
-  PERFORM pg_logical_emit_message(true, 'pgland.schema', object::text) FROM unnest(objects) object;
+  PERFORM pgland.emit_schema_message(object) FROM unnest(objects) object;
   PERFORM pgland.register_write();
 END $$;
 

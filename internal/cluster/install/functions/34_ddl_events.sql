@@ -80,8 +80,8 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.enrol_locked_tables(candidates oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- pg_dump's scripts set both, and create pgland's triggers themselves. With --enable-row-security, they set the second to on,
-  -- as a migration can. They also set xmloption.
-  is_restoring boolean := CASE WHEN current_setting('check_function_bodies')::boolean THEN false
+  -- as a migration can. They also set xmloption. A schema step never restores a dump.
+  is_restoring boolean := CASE WHEN current_setting('check_function_bodies')::boolean OR starts_with(current_setting('backtrace_functions'), 'pgland_schema_') THEN false
     ELSE NOT current_setting('row_security')::boolean OR (SELECT bool_and(source = 'session') FROM pg_settings WHERE name IN ('row_security', 'xmloption')) END;
   locked record;
 BEGIN
