@@ -167,7 +167,7 @@ func (i *inspection) checkQuorum(ctx context.Context) error {
 				"With Patroni, set synchronous_mode and synchronous_mode_strict.")
 	case err != nil:
 		i.addFinding("quorum", LevelError, err.Error(),
-			"Start the missing standbys, each with its own application_name. If nodes were removed for good, run pgland init --cluster-size N.")
+			"Start the missing standbys, each with its own application_name, and list every node in the connection string. If nodes were removed for good, run pgland init --cluster-size N.")
 	case 1+len(names) > quorum.ClusterSize:
 		i.addFinding("quorum", LevelWarning, state,
 			fmt.Sprintf("If all of these standbys can be promoted, run pgland init --cluster-size %d.", 1+len(names)))

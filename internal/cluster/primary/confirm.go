@@ -10,9 +10,10 @@ package primary
 //  3. A synchronous commit of the marker that returns without a warning reached
 //     the standbys that the HA manager chooses from. PostgreSQL reports a
 //     cancelled wait as success with a warning.
-//  4. Those standbys can be fewer than a majority, so the flush positions are
-//     checked as well. That also covers the moment after a reload in which a
-//     session sees synchronous_standby_names and commits do not yet wait.
+//  4. Those standbys can be fewer than a majority, so the flush positions of
+//     the cluster's members are checked as well. That also covers the moment after
+//     a reload in which a session sees synchronous_standby_names and commits do
+//     not yet wait.
 //  5. Every step uses the caller's connection. A connection never outlives its
 //     server process, so all positions belong to one history.
 
@@ -89,7 +90,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
 		if err = quorum.checkStandbys(); err == nil {
 			time.Sleep(backoff.GetDelay(pollCount))
-			quorum, err = scanQuorum(conn.QueryRow(ctx, quorumQuery))
+			quorum, err = scanQuorum(conn.QueryRow(ctx, quorumQuery), p.getListedNodes())
 		}
 	}
 	if err == nil {
@@ -129,10 +130,7 @@ func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.Qu
 		return row.Scan(&markerLSN, &settingBeforeCommit, nil, nil)
 	})
 	batch.Queue("COMMIT")
-	batch.Queue(quorumQuery).QueryRow(func(row pgx.Row) (err error) {
-		quorum, err = scanQuorum(row)
-		return err
-	})
+	p.QueueQuorum(&batch, &quorum)
 	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return 0, Quorum{}, err
 	}

@@ -34,7 +34,8 @@ const probeQuery = `
 SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE ` + TimelineSQL + ` END,
        pg_postmaster_start_time(),
        EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn IS NOT NULL),
-       pg_backend_pid()`
+       pg_backend_pid(),
+       coalesce((SELECT conninfo FROM pg_stat_wal_receiver WHERE status = 'streaming'), '')`
 
 // hostState is the answer to one probe.
 type hostState struct {
@@ -42,6 +43,8 @@ type hostState struct {
 	timeline              uint32
 	startedAt             time.Time
 	hasSynchronousStandby bool
+	// streamingName is the application_name under which the node receives WAL, or empty.
+	streamingName string
 	// restoreCause is empty unless the node must be adopted before its use.
 	restoreCause string
 }
@@ -78,7 +81,9 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 		}
 	}
 	var backendPID uint32
-	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID)
+	var conninfo string
+	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID, &conninfo)
+	state.streamingName = parseStreamingName(conninfo)
 	if err == nil && backendPID != p.conn.PgConn().PID() {
 		err = ErrPooler // A pooler sends a process ID of its own at startup.
 	}

@@ -44,7 +44,7 @@ const replicationColumns = `
                 AND NOT starts_with(lower(activity.application_name), '` + applicationNamePrefix + `')
               ORDER BY 1, 2 DESC) AS standby)`
 
-// Standby is a connected physical standby that could be promoted.
+// Standby is a connected physical standby.
 type Standby struct {
 	// Name is the standby's application_name in lower case.
 	Name      string
@@ -53,6 +53,8 @@ type Standby struct {
 	// FlushLag is the delay of the standby's last acknowledgement. It does not
 	// grow while the standby is silent.
 	FlushLag time.Duration
+	// IsUncounted means that the standby is not known to be one of the cluster's nodes, so it is no part of a majority.
+	IsUncounted bool
 }
 
 // Quorum is the state of replication as the primary sees it.
@@ -77,22 +79,22 @@ type Quorum struct {
 
 // GetQuorum reads the state of replication without judging it.
 func (p *Pool) GetQuorum(ctx context.Context) (Quorum, error) {
-	return scanQuorum(p.QueryRow(ctx, quorumQuery))
+	return scanQuorum(p.QueryRow(ctx, quorumQuery), p.getListedNodes())
 }
 
 // QueueQuorum is GetQuorum as a part of batch.
-func QueueQuorum(batch *pgx.Batch, quorum *Quorum) {
+func (p *Pool) QueueQuorum(batch *pgx.Batch, quorum *Quorum) {
 	batch.Queue(quorumQuery).QueryRow(func(row pgx.Row) (err error) {
-		*quorum, err = scanQuorum(row)
+		*quorum, err = scanQuorum(row, p.getListedNodes())
 		return err
 	})
 }
 
 // PredictQuorum is GetQuorum for a database in which pgland is not installed.
-// It counts every connected standby as a node, as the installation would.
+// Its ClusterSize includes every connected standby, as the installation's would.
 func (p *Pool) PredictQuorum(ctx context.Context) (Quorum, error) {
 	return scanQuorum(p.QueryRow(ctx, `SELECT 1 + json_array_length(standbys), replication.*
-		FROM (SELECT `+replicationColumns+`) AS replication (setting, primary_name, flush_lsn, standbys)`))
+		FROM (SELECT `+replicationColumns+`) AS replication (setting, primary_name, flush_lsn, standbys)`), p.getListedNodes())
 }
 
 // CheckQuorum reports, with one read-only query, whether the settings and the
@@ -114,7 +116,7 @@ func (q Quorum) Check() error {
 	return q.checkStandbys()
 }
 
-func scanQuorum(row pgx.Row) (Quorum, error) {
+func scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 	var quorum Quorum
 	var primaryName string
 	if err := row.Scan(&quorum.ClusterSize, &quorum.SynchronousStandbyNames, &primaryName, &quorum.FlushLSN, &quorum.Standbys); err != nil {
@@ -126,11 +128,13 @@ func scanQuorum(row pgx.Row) (Quorum, error) {
 		return name == anyStandby || isOwnConnection(name) || (name == primaryName && isPrimaryNameUnique)
 	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
+	quorum.markUncountedStandbys(names, nodes)
+	members := quorum.listMembers()
 	switch requiredCount := quorum.ClusterSize / 2; {
 	case requiredCount == 0:
 		quorum.MajorityLSN = quorum.FlushLSN
-	case requiredCount <= len(quorum.Standbys):
-		slowest := quorum.Standbys[requiredCount-1]
+	case requiredCount <= len(members):
+		slowest := members[requiredCount-1]
 		quorum.MajorityLSN = min(slowest.FlushLSN, quorum.FlushLSN)
 		quorum.LagBytes, quorum.Lag = uint64(quorum.FlushLSN-quorum.MajorityLSN), slowest.FlushLag
 	}
@@ -166,9 +170,9 @@ func checkSettings(setting string, clusterSize int) error {
 // checkStandbys returns an error unless enough standbys are connected both for
 // a majority and for a synchronous commit.
 func (q Quorum) checkStandbys() error {
-	if len(q.Standbys) < q.ClusterSize/2 {
-		return fmt.Errorf("%w: a cluster of %d nodes needs %d connected standbys with distinct application_name values and has %d",
-			ErrNoQuorum, q.ClusterSize, q.ClusterSize/2, len(q.Standbys))
+	if memberCount := len(q.listMembers()); memberCount < q.ClusterSize/2 {
+		return fmt.Errorf("%w: a cluster of %d nodes needs %d connected standbys with distinct application_name values and has %d%s",
+			ErrNoQuorum, q.ClusterSize, q.ClusterSize/2, memberCount, q.describeUncountedStandbys())
 	}
 	parsed := parseStandbyNames(q.SynchronousStandbyNames)
 	if namedCount := q.countNamedStandbys(parsed.names, 0); namedCount < parsed.requiredCount {

@@ -63,7 +63,7 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
 			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength, &sample.PageWaiterCount, &sample.PageAccessCount, &sample.PageReadCount)
 	})
-	primary.QueueQuorum(batch, &sample.Quorum)
+	pool.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {
 		batch.Queue(`SELECT pgland.measure_scheduling_delay()`).QueryRow(func(row pgx.Row) error { return row.Scan(&sample.SchedulingDelay) })
 	}

@@ -1,0 +1,82 @@
+package primary
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// connectionOptionPatterns find the name under which a WAL receiver has connected, in the order of precedence.
+// pg_stat_wal_receiver.conninfo has every option as keyword=value, without quotes.
+var connectionOptionPatterns = []*regexp.Regexp{
+	regexp.MustCompile(` application_name=(.*?)(?: [a-z_]+=|$)`),
+	regexp.MustCompile(` fallback_application_name=(.*?)(?: [a-z_]+=|$)`),
+}
+
+// parseStreamingName returns the application_name in lower case of the WAL receiver with this conninfo, or "".
+func parseStreamingName(conninfo string) (name string) {
+	for _, pattern := range connectionOptionPatterns {
+		if match := pattern.FindStringSubmatch(conninfo); match != nil {
+			name = cmp.Or(name, strings.ToLower(match[1]))
+		}
+	}
+	return name
+}
+
+// listedNodes is what the last probes showed of the hosts in the Pool's URL.
+type listedNodes struct {
+	hostCount int
+	// streamingNames has the application_name of each host that receives WAL.
+	streamingNames []string
+}
+
+func (p *Pool) getListedNodes() listedNodes {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	nodes := listedNodes{hostCount: len(p.hosts)}
+	for _, host := range p.hosts {
+		if host.state.streamingName != "" {
+			nodes.streamingNames = append(nodes.streamingNames, host.state.streamingName)
+		}
+	}
+	return nodes
+}
+
+// markUncountedStandbys sets IsUncounted for each standby that may be outside the cluster.
+//
+// A standby is a member if synchronousNames has it, or if it is a listed node. If more nodes are listed than
+// the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
+func (q Quorum) markUncountedStandbys(synchronousNames []string, nodes listedNodes) {
+	surplusCount := nodes.hostCount - q.ClusterSize
+	for index, standby := range q.Standbys {
+		switch {
+		case slices.Contains(synchronousNames, standby.Name):
+		case !slices.Contains(nodes.streamingNames, standby.Name):
+			q.Standbys[index].IsUncounted = true
+		case surplusCount > 0:
+			q.Standbys[index].IsUncounted = true
+			surplusCount--
+		}
+	}
+}
+
+// listMembers returns the standbys that count towards a majority, by descending FlushLSN.
+func (q Quorum) listMembers() []Standby {
+	return slices.DeleteFunc(slices.Clone(q.Standbys), func(standby Standby) bool { return standby.IsUncounted })
+}
+
+// describeUncountedStandbys returns the end of an error message that names them, or "" if there are none.
+func (q Quorum) describeUncountedStandbys() string {
+	var names []string
+	for _, standby := range q.Standbys {
+		if standby.IsUncounted {
+			names = append(names, standby.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it, " +
+		"or if it answers at an address in database_url and that lists no more nodes than the cluster has)"
+}

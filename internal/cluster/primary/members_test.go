@@ -1,0 +1,88 @@
+package primary_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/cluster/primary"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+// connectToNodes returns a service pool whose URL lists only the first nodeCount nodes.
+func connectToNodes(t *testing.T, cluster *pgtest.Cluster, nodeCount int) *primary.Pool {
+	t.Helper()
+	listed := pgtest.Cluster{Nodes: cluster.Nodes[:nodeCount]}
+	return connectPool(t, listed.GetRoleURL(install.ServiceRole, installtest.Password))
+}
+
+func waitForConfirmation(t *testing.T, pool *primary.Pool) {
+	t.Helper()
+	require.Eventually(t, func() bool { return confirmOnce(t.Context(), pool) == nil }, waitTimeout, pollInterval)
+}
+
+func TestReplicaOutsideTheClusterMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	// node4 is the reporting replica. The URL omits it, or has more nodes than the cluster.
+	for name, listedNodeCount := range map[string]int{"unlisted": 3, "listed": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := startCluster(t, 3, postgres.Settings{"synchronous_standby_names": "*"})
+			cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 3`)
+			pool := connectToNodes(t, cluster, listedNodeCount)
+			waitForConfirmation(t, pool)
+
+			cluster.Standbys[0].Kill(t)
+			cluster.Standbys[1].Kill(t)
+			pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication`)
+			err := confirmOnce(t.Context(), pool)
+			assert.ErrorIs(t, err, primary.ErrNoQuorum)
+			assert.ErrorContains(t, err, "node4")
+			assert.ErrorContains(t, err, "database_url")
+			quorum, err := pool.CheckQuorum(t.Context())
+			assert.ErrorIs(t, err, primary.ErrNoQuorum)
+			assert.Zero(t, quorum.MajorityLSN)
+			assert.Zero(t, quorum.GetAcknowledgeableLSN())
+
+			cluster.Standbys[1].Start(t)
+			waitForConfirmation(t, pool)
+		})
+	}
+}
+
+// Five nodes need two standbys. node2 is synchronous, node3 is an asynchronous member, and node4 is outside.
+func TestOutsideReplicaDoesNotAcknowledgeForAMember(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, 3, postgres.Settings{"synchronous_standby_names": "node2"})
+	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 5`)
+	pool := connectToNodes(t, cluster, 3)
+	waitForConfirmation(t, pool)
+
+	cluster.Standbys[1].Pause(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	assert.Error(t, confirmOnce(ctx, pool))
+	cluster.Standbys[1].Resume(t)
+	waitForConfirmation(t, pool)
+}
+
+// A standby without an application_name streams under its cluster_name.
+func TestMemberIsIdentifiedByEachKindOfName(t *testing.T) {
+	t.Parallel()
+	cluster, pool := startCluster(t, 1, postgres.Settings{"synchronous_standby_names": "*", "cluster_name": "Main Site"})
+	standby := cluster.Standbys[0]
+	for option, expectedName := range map[string]string{"": "Main Site", "?application_name=East%202": "East 2"} {
+		address := "postgres://postgres:" + cluster.Primary.Connect(t).Config().Password + "@" + cluster.Primary.Instance.GetAddress()
+		_, err := standby.Connect(t).Exec(t.Context(), "ALTER SYSTEM SET primary_conninfo = '"+address+"/postgres"+option+"'")
+		require.NoError(t, err)
+		require.NoError(t, standby.Instance.Reload())
+		pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT array_agg(application_name) = ARRAY['`+expectedName+`'] FROM pg_stat_replication`)
+		waitForConfirmation(t, pool)
+	}
+}
