@@ -13,6 +13,7 @@ linters:
     - dupl
     - durationcheck
     - errorlint
+    - forbidigo
     - gocognit
     - gocritic
     - intrange
@@ -40,6 +41,12 @@ linters:
         - fmt.Fprintf
         - fmt.Fprintln
         - (github.com/jackc/pgx/v5.Tx).Rollback
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: '^(pg_query|parser)\.(Parse|Scan|Deparse|Normalize|Fingerprint|Split|Summary|IsUtilityStmt)((To|From|With|PlPgSql|Utility)\w*)?$'
+          pkg: '^github.com/pganalyze/pg_query_go'
+          msg: a crash of libpg_query ends the process; use the package syntax
     gocognit:
       min-complexity: 30
     govet:
@@ -71,8 +78,10 @@ linters:
       # A deferred Close runs after the result is decided.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\('
-      - linters: [dupl, unparam]
+      - linters: [dupl, forbidigo, unparam]
         path: _test\.go
+      - linters: [forbidigo]
+        path: internal/sql/syntax/parserprocess/
 
 issues:
   max-issues-per-linter: 0

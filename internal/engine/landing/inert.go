@@ -30,11 +30,11 @@ func isInert(analysis *relational.Analysis) bool {
 			return false
 		}
 	}
-	parsed, err := pg.Parse(analysis.SQL)
-	if err != nil || parsed.Stmts[0].Stmt.GetSelectStmt() == nil {
+	parsed, err := syntax.Parse(analysis.SQL)
+	if err != nil || parsed[0].Node.GetSelectStmt() == nil {
 		return false
 	}
-	return !syntax.Contains(parsed.Stmts[0].Stmt, func(node any) bool { return !isInertNode(node) })
+	return !syntax.Contains(parsed[0].Node, func(node any) bool { return !isInertNode(node) })
 }
 
 func isInertNode(node any) bool {

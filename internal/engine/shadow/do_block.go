@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
+	"github.com/pgland/pgland/internal/sql/syntax/parserprocess"
 )
 
 // A DO block is a list of statements. Each value of a variable is a
@@ -95,7 +96,7 @@ func (p *planner) addDoBlock(ctx context.Context, statement *pg.DoStmt) error {
 	_, err := syntax.ParseDoBlock(body) // This applies the limits on size and depth.
 	var text string
 	if err == nil {
-		text, err = pg.ParsePlPgSqlToJSON("DO " + syntax.QuoteLiteral(body))
+		text, err = parserprocess.ParsePLpgSQL("DO " + syntax.QuoteLiteral(body))
 	}
 	var functions []blockNode
 	if err != nil || json.Unmarshal([]byte(text), &functions) != nil || strings.Contains(body, "#variable_conflict") {

@@ -16,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
 	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
+	"github.com/pgland/pgland/internal/sql/syntax/parserprocess"
 )
 
 const maxCallDepth = 4
@@ -96,7 +97,7 @@ func (l *loop) loadFunction(ctx context.Context, call *pg.FuncCall, functions []
 	procedure, err := syntax.ParseFunction(functions[0].Definition, parts.parse("%s", functions[0].Definition).GetCreateFunctionStmt())
 	var text string
 	if err == nil {
-		text, err = pg.ParsePlPgSqlToJSON(functions[0].Definition)
+		text, err = parserprocess.ParsePLpgSQL(functions[0].Definition)
 	}
 	var trees []blockNode
 	// The tree omits compiler options and the collations of variables.

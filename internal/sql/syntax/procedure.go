@@ -103,6 +103,9 @@ func ParseDoBlock(body string) (*Procedure, error) { return parseBody("DO "+Quot
 func ParseFunction(definition string, statement *pg.CreateFunctionStmt) (*Procedure, error) {
 	body, language := getFunctionBody(statement)
 	if language == "plpgsql" {
+		if !slices.ContainsFunc(statement.Options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "as" }) {
+			return nil, errors.New("a function in plpgsql needs a body after AS")
+		}
 		return parseBody(definition, body)
 	}
 	procedure := &Procedure{Source: body}

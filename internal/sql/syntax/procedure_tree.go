@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/pgland/pgland/internal/sql/syntax/parserprocess"
 )
 
 // parseTree returns the decoded JSON tree of the PL/pgSQL function definition.
 func parseTree(definition string) ([]any, error) {
-	text, err := pg.ParsePlPgSqlToJSON(definition)
+	text, err := parserprocess.ParsePLpgSQL(definition)
 	if err != nil {
 		return nil, fmt.Errorf("parse PL/pgSQL: %w", err)
 	}

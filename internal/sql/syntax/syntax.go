@@ -1,8 +1,8 @@
 // Package syntax wraps PostgreSQL's own scanner and parser (libpg_query).
 //
 // It adds what every caller needs before it can hand untrusted text to a C
-// library: a limit on the depth of the parse tree, byte offsets in errors, and
-// the PostgreSQL 18 syntax that the PostgreSQL 17 grammar lacks.
+// library: a process of its own, limits on the text's size and the tree's depth, byte
+// offsets in errors, and the PostgreSQL 18 syntax that the PostgreSQL 17 grammar lacks.
 package syntax
 
 import (
@@ -12,6 +12,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
+
+	"github.com/pgland/pgland/internal/sql/syntax/parserprocess"
 )
 
 // MaxNestingDepth limits the estimated depth of a statement's parse tree.
@@ -25,9 +27,19 @@ type Error struct {
 	Message string
 	// ExceedsLimit means that the text may be valid, but is beyond a limit of this package.
 	ExceedsLimit bool
+	cause        error
 }
 
 func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Unwrap() error { return e.cause }
+
+// panicAfterCrash fails the request or job if err is a crash of the parser, for callers that take an error for "no SQL".
+func panicAfterCrash(err error) {
+	if errors.Is(err, parserprocess.ErrCrashed) {
+		panic(err)
+	}
+}
 
 // Token is a lexical token. Start and End are byte offsets.
 type Token = pg.ScanToken
@@ -39,10 +51,14 @@ func IsComment(token *Token) bool {
 
 // ScanWithComments returns all tokens of sql.
 func ScanWithComments(sql string) ([]*Token, error) {
+	if err := checkTextSize(sql); err != nil {
+		return nil, err
+	}
 	if err := checkOperatorRuns(sql); err != nil {
 		return nil, err
 	}
-	result, err := pg.Scan(sql)
+	result, err := parserprocess.Scan(sql)
+	panicAfterCrash(err) // No text within the limits is a cause.
 	if err != nil {
 		return nil, convertError(sql, err)
 	}
@@ -84,7 +100,7 @@ func Parse(sql string) ([]Statement, error) {
 		return nil, err
 	}
 	sql = blankUnparsedText(sql, tokens, comments)
-	tree, err := pg.Parse(sql)
+	tree, err := parserprocess.Parse(sql)
 	if err != nil {
 		return nil, convertError(sql, err)
 	}
@@ -114,6 +130,7 @@ func Parse(sql string) ([]Statement, error) {
 // ParseExpression returns the tree of an expression, or nil if sql is empty or invalid.
 func ParseExpression(sql string) *pg.Node {
 	statements, err := Parse("SELECT WHERE " + sql)
+	panicAfterCrash(err)
 	if err != nil || len(statements) != 1 {
 		return nil
 	}
@@ -122,12 +139,7 @@ func ParseExpression(sql string) *pg.Node {
 
 // FormatStatement returns the SQL of a statement's tree.
 func FormatStatement(statement *pg.Node) (string, error) {
-	tree, err := pg.Parse("") // The deparser requires the parser's version.
-	if err != nil {
-		return "", err
-	}
-	tree.Stmts = []*pg.RawStmt{{Stmt: statement}}
-	return pg.Deparse(tree)
+	return parserprocess.Deparse(statement)
 }
 
 // blankUnparsedText replaces two things by spaces, so that offsets are preserved:
@@ -157,7 +169,7 @@ func blankUnparsedText(sql string, tokens, comments []*Token) string {
 func convertError(sql string, err error) error {
 	var parseError *parser.Error
 	if !errors.As(err, &parseError) {
-		return &Error{Message: err.Error()}
+		return &Error{Message: err.Error(), ExceedsLimit: errors.Is(err, parserprocess.ErrCrashed), cause: err}
 	}
 	offset, position := len(strings.TrimRight(sql, " \t\r\n")), 0
 	for index := range sql {
@@ -182,6 +194,7 @@ type nestingLevel struct {
 	childDepth       int // deepest bracket in the current list element
 	deepestElement   int
 	isBetweenPending bool
+	isCase           bool // opened by CASE, not by a bracket
 }
 
 func (l *nestingLevel) getDepth() int {
@@ -193,21 +206,39 @@ func (l *nestingLevel) endElement() {
 	l.operatorCount, l.childDepth = 0, 0
 }
 
+func closeLevel(levels []nestingLevel) []nestingLevel {
+	if len(levels) == 1 {
+		return levels
+	}
+	parent := &levels[len(levels)-2]
+	parent.childDepth = max(parent.childDepth, levels[len(levels)-1].getDepth())
+	return levels[:len(levels)-1]
+}
+
 // checkNestingDepth bounds the tree depth from the tokens alone. Counting
 // brackets is not enough: "1+1+...+1" nests once per operator.
 func checkNestingDepth(tokens []*Token) error {
 	levels := []nestingLevel{{}}
-	for _, token := range tokens {
+	for index, token := range tokens {
 		level := &levels[len(levels)-1]
-		switch token.Token {
-		case pg.Token_ASCII_40, pg.Token_ASCII_91, pg.Token_CASE:
+		kind := token.Token
+		if token.KeywordKind != pg.KeywordKind_NO_KEYWORD && index > 0 && tokens[index-1].Token == pg.Token_ASCII_46 {
+			kind = pg.Token_IDENT
+		}
+		switch kind {
+		case pg.Token_ASCII_40, pg.Token_ASCII_91:
 			levels = append(levels, nestingLevel{})
-		case pg.Token_ASCII_41, pg.Token_ASCII_93, pg.Token_END_P:
-			if len(levels) > 1 {
-				levels = levels[:len(levels)-1]
-				parent := &levels[len(levels)-1]
-				parent.childDepth = max(parent.childDepth, level.getDepth())
+		case pg.Token_CASE:
+			levels = append(levels, nestingLevel{isCase: true})
+		case pg.Token_END_P: // It can also be a column's label.
+			if level.isCase {
+				levels = closeLevel(levels)
 			}
+		case pg.Token_ASCII_41, pg.Token_ASCII_93:
+			for levels[len(levels)-1].isCase { // CASE was a column's label.
+				levels = closeLevel(levels)
+			}
+			levels = closeLevel(levels)
 		case pg.Token_ASCII_59:
 			levels = append(levels[:0], nestingLevel{})
 		case pg.Token_UNION, pg.Token_INTERSECT, pg.Token_EXCEPT, pg.Token_JOIN:
