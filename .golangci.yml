@@ -44,7 +44,7 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
-        - pattern: '^(pg_query|parser)\.(Parse|Scan|Deparse|Normalize|Fingerprint|Split|Summary|IsUtilityStmt)((To|From|With|PlPgSql|Utility)\w*)?$'
+        - pattern: '^(pg_query|parser)\.(Parse|Scan|Deparse|Normalize|Fingerprint|Split|Summary|IsUtilityStmt)((To[A-Z]|From|With|PlPgSql|Utility)\w*)?$'
           pkg: '^github.com/pganalyze/pg_query_go'
           msg: a crash of libpg_query ends the process; use the package syntax
     gocognit:
