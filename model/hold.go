@@ -26,11 +26,13 @@ const (
 	HoldWindow HoldCause = "window"
 	// HoldNoWindow means that the windows and the LandingTimes have no time in common.
 	HoldNoWindow HoldCause = "no_window"
+	// HoldRestart means that PostgreSQL restarted unobserved, and the landing has not been requested again.
+	HoldRestart HoldCause = "restart"
 )
 
 // Hold is what keeps a proposal from landing now, even if it is approved and requested.
 type Hold struct {
-	Cause HoldCause `json:"cause" enum:"freeze,time,window,no_window"`
+	Cause HoldCause `json:"cause" enum:"freeze,time,window,no_window,restart"`
 	// Until is the end of a HoldTime or a HoldWindow.
 	Until time.Time `json:"until,omitzero"`
 	// Windows names the windows of the tables that the proposal may write.
@@ -45,6 +47,8 @@ func (h *Hold) Describe() string {
 	switch {
 	case h.Freeze != nil:
 		return fmt.Sprintf("waiting for the end of the freeze by %s: %s", h.Freeze.Principal, h.Freeze.Reason)
+	case h.Cause == HoldRestart:
+		return "waiting for another `pgland land`, because PostgreSQL restarted unobserved, and a restore may have erased its verdict"
 	case h.Cause == HoldTime:
 		return "waiting for its requested time, " + until
 	case h.Cause == HoldWindow:

@@ -121,7 +121,7 @@ func TestHostCollectsExpiredBranches(t *testing.T) {
 
 		// This client never renews its lease, like a server that has died.
 		var response hostapi.OpenResponse
-		require.NoError(t, client.Call(f.ctx, hosts[0], http.MethodPost, "/v1/branches", hostapi.OpenRequest{LoginRole: runnerRole, MinLSN: f.getFlushLSN()}, &response))
+		require.NoError(t, client.Call(f.ctx, hosts[0], http.MethodPost, "/v1/branches", hostapi.OpenRequest{Timeline: 1, LoginRole: runnerRole, MinLSN: f.getFlushLSN()}, &response))
 		f.waitUntil("only the working copy remains", func() bool {
 			entries, err := os.ReadDir(filepath.Join(config.DataDirectory, "volumes"))
 			return err == nil && len(entries) == 1

@@ -136,7 +136,10 @@ func (r *Replica) findStandby(ctx context.Context, source *source) (*pgconn.Conf
 		if err == nil && identity.FlushLSN < source.flushLSN && wal.HasRemoved(ctx, source.config, identity.FlushLSN) {
 			return fmt.Errorf("the standby is at %s, and the primary has removed the WAL that follows", identity.FlushLSN)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return r.verifyStandbyHistory(ctx, connection)
 	}
 	connection, err := wal.Connect(ctx, config)
 	if err != nil {

@@ -78,16 +78,16 @@ type Requirement struct {
 	follower *follower
 }
 
-// AwaitWAL returns the Requirement for data that includes minLSN, on the
-// timeline timelineID or a later one, once the host has received that WAL.
+// AwaitWAL returns the Requirement for data that includes minLSN of the
+// timeline timelineID, once the host has received that WAL.
 func (r *Replica) AwaitWAL(ctx context.Context, timelineID uint32, minLSN wal.LSN) (Requirement, error) {
 	follower, ctx, cancel, err := r.joinFollower(ctx)
 	if err != nil {
 		return Requirement{}, err
 	}
 	defer cancel()
-	if currentID := follower.log.History.GetCurrent().ID; currentID < timelineID {
-		return Requirement{}, fmt.Errorf("%w: it is on timeline %d, and the primary on %d", ErrNotReady, currentID, timelineID)
+	if history := follower.log.History; !history.PassesThrough(timelineID, minLSN) {
+		return Requirement{}, fmt.Errorf("%w: it is on timeline %d, and the primary at %s on %d", ErrNotReady, history.GetCurrent().ID, minLSN, timelineID)
 	}
 	ctx, cancelWait := context.WithTimeoutCause(ctx, walWaitTimeout, fmt.Errorf("%w: the WAL at %s has not arrived", ErrNotReady, minLSN))
 	defer cancelWait()

@@ -70,6 +70,12 @@ func (h History) Contains(point Point) bool {
 	return point.SystemID == h.SystemID && index >= 0 && point.LSN <= h.getEnd(index)
 }
 
+// PassesThrough reports whether the history has lsn on a timeline with the ID timelineID.
+func (h History) PassesThrough(timelineID uint32, lsn LSN) bool {
+	index := slices.IndexFunc(h.Timelines, func(timeline Timeline) bool { return timeline.ID == timelineID })
+	return index >= 0 && lsn <= h.getEnd(index)
+}
+
 // findTimeline returns the timeline of the byte at lsn, and where it ends.
 func (h History) findTimeline(lsn LSN) (timeline Timeline, end LSN) {
 	index := len(h.Timelines) - 1

@@ -37,9 +37,10 @@ type Log struct {
 	tail      *os.File
 	tailStart LSN
 
-	mutex sync.Mutex
-	start LSN
-	end   Position
+	mutex     sync.Mutex
+	start     LSN
+	end       Position
+	checksums pageChecksums
 	// refreshedAt is when end.Time last advanced, on the local clock.
 	refreshedAt time.Time
 	// changed is closed and replaced when end changes.
@@ -51,22 +52,24 @@ func NewLog(directory string, history History, layout Layout, start Position) (*
 	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create the WAL directory: %w", err)
 	}
-	return &Log{History: history, Layout: layout, directory: directory, start: start.LSN, end: start, changed: make(chan struct{})}, nil
+	return &Log{History: history, Layout: layout, directory: directory, start: start.LSN, end: start, checksums: pageChecksums{}, changed: make(chan struct{})}, nil
 }
 
 // CreateSuccessor closes l, and returns a Log of history that keeps what the two
 // histories share. The new Log contains from. Nothing may be appending to l.
 func (l *Log) CreateSuccessor(history History, layout Layout, from Position) (*Log, error) {
+	oldEnd, _ := l.GetEnd()
+	end := min(oldEnd.LSN, l.History.findDivergence(history))
+	checksums, err := l.copyChecksums(end)
 	l.Close()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	end := min(l.end.LSN, l.History.findDivergence(history))
-	if from.LSN < l.start || from.LSN > end {
+	if err != nil || from.LSN < l.start || from.LSN > end {
 		return NewLog(l.directory, history, layout, from)
 	}
 	return &Log{
 		History: history, Layout: layout, directory: l.directory,
-		start: l.start, end: Position{LSN: end, Time: from.Time}, changed: make(chan struct{}),
+		start: l.start, end: Position{LSN: end, Time: from.Time}, checksums: checksums, changed: make(chan struct{}),
 	}, nil
 }
 
@@ -122,6 +125,7 @@ func (l *Log) append(data []byte, currentAt time.Time) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.checksums.addBytes(data, l.end.LSN)
 	l.end.LSN += LSN(len(data))
 	if !currentAt.IsZero() && !currentAt.Equal(l.end.Time) {
 		l.end.Time, l.refreshedAt = currentAt, time.Now()
@@ -190,6 +194,7 @@ func (l *Log) Trim(lsn LSN) error {
 	oldStart := l.Layout.GetSegmentStart(l.start)
 	newStart := l.Layout.GetSegmentStart(min(lsn, l.end.LSN))
 	l.start = max(l.start, newStart)
+	l.checksums.deleteRange(oldStart, newStart)
 	l.mutex.Unlock()
 	for segment := oldStart; segment < newStart; segment += LSN(l.Layout) {
 		if err := os.Remove(l.getSegmentPath(segment)); err != nil {
@@ -212,7 +217,7 @@ func (l *Log) CheckReplayEnd(replayEnd, limit LSN) error {
 		return nil
 	}
 	var length [4]byte
-	if err := l.Layout.readStream(length[:], offset, l.read); err != nil {
+	if err := l.Layout.readStream(length[:], offset, l.readVerified); err != nil {
 		return err
 	}
 	if offset+uint64(byteOrder.Uint32(length[:])) <= limitOffset {

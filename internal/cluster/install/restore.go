@@ -51,7 +51,7 @@ func findRestoreCause(ctx context.Context, querier catalog.Querier) (cause strin
 
 // adoptRestoredDatabase makes a restored database usable. It returns nil for any
 // other database. The original may have landed the open proposals and sent the
-// pending effects after the backup, so neither continues without an operator.
+// pending or failed effects after the backup, so neither continues without an operator.
 func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared bool) (*Adoption, error) {
 	cause, err := findRestoreCause(ctx, transaction)
 	if cause == "" && isDeclared {
@@ -73,7 +73,7 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 		verdicts AS (INSERT INTO pgland.verdicts (proposal_id, state, refusal) SELECT id, 'refused', $1 FROM proposals),
 		effects AS (
 		  UPDATE pgland.effects SET state = 'in_doubt', claim_token = NULL, last_error = 'the database was restored, and the original may have sent this effect'
-		  WHERE state IN ('pending', 'submitting') RETURNING 1),
+		  WHERE state IN ('pending', 'submitting', 'failed') RETURNING 1),
 		leader AS (DELETE FROM pgland.leader),
 		servers AS (DELETE FROM pgland.servers),
 		branch_hosts AS (DELETE FROM pgland.branch_hosts)

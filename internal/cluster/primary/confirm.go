@@ -83,9 +83,12 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	defer cancel()
 
 	// A connection of an earlier primary is closed, so it cannot succeed below.
-	node, _ := p.GetNode()
-	mark := historyMark{timeline: node.Timeline}
-	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, &mark.number)
+	current, _, err := p.getEpoch()
+	if err != nil {
+		return fmt.Errorf("confirm replication: %w", err)
+	}
+	mark := historyMark{timeline: current.timeline}
+	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, current.startedAt, &mark.number)
 	backoff := clock.Backoff{MinDelay: minFlushPollInterval, MaxDelay: maxFlushPollInterval}
 	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
 		if err = quorum.checkStandbys(); err == nil {
@@ -99,7 +102,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.confirmedTimeline = max(p.confirmedTimeline, node.Timeline)
+		p.confirmedTimeline = max(p.confirmedTimeline, current.timeline)
 		return nil
 	}
 	if errors.Is(context.Cause(ctx), timeoutError) {
@@ -109,8 +112,9 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 }
 
 // commitMarker commits a marker synchronously and reads the flush positions
-// after it, in one round trip. It sets number if the Pool has a history.
-func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.QueuedQuery, number *int64) (markerLSN LSN, quorum Quorum, err error) {
+// after it, in one round trip. If the Pool has a history, it sets number, and requires
+// that the node's process started at startedAt.
+func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.QueuedQuery, startedAt time.Time, number *int64) (markerLSN LSN, quorum Quorum, err error) {
 	recorder, isInstalled := conn.PgConn().CustomData()[warningRecorderKey].(*warningRecorder)
 	if !isInstalled {
 		return 0, Quorum{}, errors.New("conn does not come from a primary.Pool")
@@ -124,7 +128,13 @@ func (p *Pool) commitMarker(ctx context.Context, conn *pgx.Conn, reads []*pgx.Qu
 	batch := pgx.Batch{QueuedQueries: slices.Clone(reads)}
 	batch.Queue("BEGIN")
 	if p.history != nil {
-		batch.Queue(numberQuery).QueryRow(func(row pgx.Row) error { return row.Scan(number) })
+		batch.Queue(numberQuery, startedAt).QueryRow(func(row pgx.Row) error {
+			err := row.Scan(number)
+			if errors.Is(err, pgx.ErrNoRows) {
+				return errRestarted
+			}
+			return err
+		})
 	}
 	batch.Queue(markerQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&markerLSN, &settingBeforeCommit, nil, nil)

@@ -33,6 +33,8 @@ func newEpoch(host *host) (*epoch, error) {
 	connConfig := config.ConnConfig.Copy()
 	connConfig.RuntimeParams["search_path"] = SystemSearchPath
 	maps.Copy(config.ConnConfig.RuntimeParams, serviceSettings)
+	startedAt := host.state.startedAt
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error { return rejectRestartedNode(ctx, conn, startedAt) }
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		cancel(err)
@@ -51,6 +53,18 @@ func rejectStandby(_ context.Context, conn *pgconn.PgConn) error {
 		return fmt.Errorf("%w: the selected node has become a standby", ErrNoPrimary)
 	}
 	return nil
+}
+
+var errRestarted = fmt.Errorf("%w: the selected node has restarted since its last probe", ErrNoPrimary)
+
+// rejectRestartedNode fails a connection to a process that no probe has examined, because its disk may have been restored.
+func rejectRestartedNode(ctx context.Context, conn *pgx.Conn, startedAt time.Time) error {
+	var isSameProcess bool
+	err := conn.QueryRow(ctx, `SELECT pg_postmaster_start_time() = $1`, pgx.QueryExecModeExec, startedAt).Scan(&isSameProcess)
+	if err == nil && !isSameProcess {
+		return errRestarted
+	}
+	return err
 }
 
 // end closes the epoch's sockets. It does not wait for acquired connections to

@@ -11,11 +11,12 @@ package primary
 //  4. The verdict is stored on that node, where it stops the other servers too,
 //     until `pgland init` adopts the database.
 //  5. A process's first probe of a new primary reports its last probe of the previous one.
-//     Unless one server does so, the restart is unattended, and can have been a restore.
+//     Without such reports the restart is unattended, and can have been a restore.
+//  6. Each new primary skips the numbers up to its clock, so the other servers never
+//     issue a lost number again.
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,15 +26,19 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
 )
 
 const (
 	historyInterval = time.Second
 	// numberQuery draws more than the 32 values that PostgreSQL logs in advance, so
 	// a backup from before any confirmation has a lower number.
-	numberQuery       = `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`
-	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3), ''), now()`
+	// It returns no row on a process that has started since the probe of the time $1.
+	numberQuery = `SELECT (SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)) + confirmation_offset
+		FROM pgland.origin WHERE pg_postmaster_start_time() = $1`
+	identityQuery     = `SELECT pgland.get_database_identity(), coalesce((SELECT first_confirmation FROM pgland.origin), 0)`
+	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3, $4), ''), now()`
 	// markFormat has a fixed width, so one write replaces the file's content.
 	markFormat = "%10d %20d\n"
 )
@@ -48,6 +53,8 @@ type historyMark struct {
 type history struct {
 	// directory is empty if nothing is remembered across restarts.
 	directory string
+	// serverName is this server's name in pgland.servers.
+	serverName string
 	// raised has a capacity of 1.
 	raised chan struct{}
 
@@ -55,8 +62,9 @@ type history struct {
 	identity string
 	mark     historyMark
 	file     *os.File
-	// hasConfirmed is true once this process has confirmed a commit, and so also its record of an unattended restart.
-	hasConfirmed bool
+	// ownNumber is the highest number that this process has confirmed, or 0. A confirmation
+	// also covers the process's record of an unattended restart.
+	ownNumber int64
 	// checkedAt is the database's clock at the last check without a restore cause, and primaryStartedAt is the start time of that node.
 	checkedAt        time.Time
 	primaryStartedAt time.Time
@@ -68,9 +76,21 @@ type Option func(*Pool)
 // WithHistory makes the Pool refuse a database that was restored or has lost
 // confirmed commits, with an error that wraps install.ErrRestored. It keeps one small
 // file per database in directory, unless that is empty. The URL must log in as the service role.
-func WithHistory(directory string) Option {
-	return func(p *Pool) { p.history = &history{directory: directory, raised: make(chan struct{}, 1)} }
+func WithHistory(directory, serverName string) Option {
+	return func(p *Pool) {
+		p.history = &history{directory: directory, serverName: serverName, raised: make(chan struct{}, 1)}
+		p.findRestoreCause = p.history.findRestoreCause
+	}
 }
+
+// WithStoredEvidence makes the Pool refuse a node that is known to be restored, as by the evidence that a Pool
+// with a history has stored there.
+func WithStoredEvidence() Option {
+	return func(p *Pool) { p.findRestoreCause = readRestoreCause }
+}
+
+// restoreCauseFinder examines a writable node whose process started at startedAt.
+type restoreCauseFinder func(ctx context.Context, conn *pgx.Conn, startedAt time.Time) (cause string, err error)
 
 // findRestoreCause returns "" if the writable node at conn may be used. That
 // includes a database without this version of pgland, which the caller reports.
@@ -78,11 +98,15 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn, startedA
 	var identity string
 	var mark historyMark
 	var checkedAt time.Time
-	if err = conn.QueryRow(ctx, `SELECT pgland.get_database_identity()`).Scan(&identity); err == nil {
+	var firstNumber int64
+	if err = conn.QueryRow(ctx, identityQuery).Scan(&identity, &firstNumber); err == nil {
 		mark, err = h.getMark(identity)
 	}
+	if err == nil && h.hasConfirmedOnlyBefore(firstNumber) {
+		return "`pgland init` has adopted it since this process started, which must restart", nil
+	}
 	if err == nil { // The mark is older than the node's answer, so a sound node is never below it.
-		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, h.getPreviousCheckTime(startedAt)).Scan(&cause, &checkedAt)
+		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, h.getPreviousCheckTime(startedAt), h.serverName).Scan(&cause, &checkedAt)
 	}
 	if err == nil && cause == "" {
 		h.mutex.Lock()
@@ -90,13 +114,27 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn, startedA
 		h.primaryStartedAt = startedAt
 		h.mutex.Unlock()
 	}
-	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		switch pgError.Code {
-		case pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.InsufficientPrivilege:
-			return "", nil
-		}
+	return cause, ignoreMissingInstallation(err)
+}
+
+// readRestoreCause is findRestoreCause for a process that confirms nothing.
+func readRestoreCause(ctx context.Context, conn *pgx.Conn, _ time.Time) (cause string, err error) {
+	err = conn.QueryRow(ctx, `SELECT coalesce(pgland.find_restore_cause(), '')`).Scan(&cause)
+	return cause, ignoreMissingInstallation(err)
+}
+
+func ignoreMissingInstallation(err error) error {
+	switch sqlstate.GetCode(err) {
+	case pgerrcode.InvalidSchemaName, pgerrcode.UndefinedFunction, pgerrcode.UndefinedTable, pgerrcode.InsufficientPrivilege:
+		return nil
 	}
-	return cause, err
+	return err
+}
+
+func (h *history) hasConfirmedOnlyBefore(firstNumber int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.ownNumber != 0 && h.ownNumber < firstNumber
 }
 
 // getPreviousCheckTime returns when this process last checked the primary before the one that
@@ -104,7 +142,7 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn, startedA
 func (h *history) getPreviousCheckTime(startedAt time.Time) *time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.hasConfirmed || startedAt.Equal(h.primaryStartedAt) {
+	if h.ownNumber == 0 || startedAt.Equal(h.primaryStartedAt) {
 		return nil
 	}
 	return new(h.checkedAt)
@@ -142,7 +180,7 @@ func (h *history) getMark(identity string) (mark historyMark, err error) {
 func (h *history) raiseMark(mark historyMark) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.hasConfirmed = true
+	h.ownNumber = max(h.ownNumber, mark.number)
 	if mark.number > h.mark.number {
 		h.mark = mark
 	}

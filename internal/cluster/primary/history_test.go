@@ -34,7 +34,7 @@ func newHistoryFixture(t *testing.T, standbyCount int) *historyFixture {
 }
 
 func (f *historyFixture) connect(stateDirectory string) (*primary.Pool, error) {
-	pool, err := primary.Connect(f.t.Context(), f.GetRoleURL(install.ServiceRole, installtest.Password), slog.New(slog.DiscardHandler), primary.WithHistory(stateDirectory))
+	pool, err := primary.Connect(f.t.Context(), f.GetRoleURL(install.ServiceRole, installtest.Password), slog.New(slog.DiscardHandler), primary.WithHistory(stateDirectory, "server"))
 	if err == nil {
 		f.t.Cleanup(pool.Close)
 	}
@@ -204,10 +204,9 @@ func TestOnlyAServerThatRanUntilTheRestartRemovesItsRecord(t *testing.T) {
 	assert.Zero(t, countUnattendedRestarts(t, pool))
 }
 
-func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
-	t.Parallel()
-	f := newHistoryFixture(t, 0)
-	f.startServer().Close()
+// restoreBaseBackup restarts the primary from a base backup that lacks the delivery of its effect.
+func (f *historyFixture) restoreBaseBackup() {
+	t := f.t
 	instance := f.Primary.Instance
 	backupDirectory := instance.DataDirectory + ".backup"
 	output, err := exec.CommandContext(t.Context(), instance.Binaries.GetPath("pg_basebackup"),
@@ -220,6 +219,13 @@ func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(instance.DataDirectory))
 	require.NoError(t, os.Rename(backupDirectory, instance.DataDirectory))
 	f.Primary.Start(t)
+}
+
+func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	f.restoreBaseBackup()
 	f.requireAdoption("base backup")
 
 	f.Primary.Kill(t)

@@ -50,6 +50,8 @@ type Pool struct {
 	history    *history // nil without WithHistory
 	cipher     atomic.Pointer[encryption.Cipher]
 	freshness  freshness
+	// findRestoreCause is nil if the Pool may use a restored database.
+	findRestoreCause restoreCauseFinder
 
 	mutex   sync.Mutex
 	hosts   []*host

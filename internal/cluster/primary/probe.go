@@ -51,13 +51,13 @@ type hostState struct {
 
 // prober keeps one connection to a host.
 type prober struct {
-	config  *pgx.ConnConfig
-	conn    *pgx.Conn
-	history *history
+	config           *pgx.ConnConfig
+	conn             *pgx.Conn
+	findRestoreCause restoreCauseFinder
 }
 
 func (p *Pool) runProbes(ctx context.Context, host *host) {
-	prober := prober{config: host.config.ConnConfig.Copy(), history: p.history}
+	prober := prober{config: host.config.ConnConfig.Copy(), findRestoreCause: p.findRestoreCause}
 	maps.Copy(prober.config.RuntimeParams, serviceSettings)
 	prober.config.RuntimeParams["application_name"] = applicationNamePrefix + "probe"
 	prober.config.DialFunc = bindDialer(ctx, prober.config.DialFunc)
@@ -90,8 +90,8 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 	if err == nil {
 		_, err = postgres.ParseSupportedVersion(p.conn.PgConn().ParameterStatus("server_version"))
 	}
-	if err == nil && state.timeline != 0 && p.history != nil {
-		state.restoreCause, err = p.history.findRestoreCause(ctx, p.conn, state.startedAt)
+	if err == nil && state.timeline != 0 && p.findRestoreCause != nil {
+		state.restoreCause, err = p.findRestoreCause(ctx, p.conn, state.startedAt)
 	}
 	if err != nil {
 		_ = p.conn.Close(ctx)

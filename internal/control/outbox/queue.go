@@ -81,13 +81,14 @@ WITH first_range AS MATERIALIZED (%s), second_range AS MATERIALIZED (%s), third_
 UPDATE pgland.effects e
 SET claim_token = gen_random_uuid(), attempt_count = attempt_count + 1, next_attempt_at = now() + $3::interval
 WHERE sequence_number = ANY (ARRAY(TABLE first_range UNION ALL TABLE second_range UNION ALL TABLE third_range))
-RETURNING sequence_number, claim_token, attempt_count, proposal_id, destination, content, ` + restartAgeExpression
+RETURNING sequence_number, key_digest, claim_token, attempt_count, proposal_id, destination, content, ` + restartAgeExpression
 
+// recordResultQuery also compares the key, because a restore reuses sequence numbers.
 const recordResultQuery = `
 UPDATE pgland.effects
 SET state = $3, last_error = $4, next_attempt_at = now() + $5::interval, claim_token = NULL,
     delivered_at = CASE WHEN $3 = 'delivered' THEN now() END
-WHERE sequence_number = $1 AND state <> 'delivered' AND (claim_token = $2 OR $3 = 'delivered')`
+WHERE sequence_number = $1 AND state <> 'delivered' AND (claim_token = $2 OR $3 = 'delivered' AND destination = $6 AND key_digest = $7)`
 
 const renewLeaseQuery = `
 UPDATE pgland.effects SET next_attempt_at = now() + $3::interval WHERE sequence_number = $1 AND claim_token = $2`
@@ -109,6 +110,7 @@ WHERE sequence_number = $1 AND claim_token = $2 AND starts_with(state, 'pending'
 // claim is the lease on one effect for one attempt.
 type claim struct {
 	id           int64
+	keyDigest    string
 	token        pgtype.UUID
 	attemptCount int
 	proposalID   string
@@ -147,7 +149,8 @@ func applyUpdate(ctx context.Context, pool *primary.Pool, update queueUpdate) (c
 	var batch pgx.Batch
 	batch.Queue(transactionSettingsQuery)
 	for _, result := range update.results {
-		batch.Queue(recordResultQuery, result.claim.id, result.claim.token, result.state, cipher.EncryptText(formatError(result.err)), result.retryDelay)
+		batch.Queue(recordResultQuery, result.claim.id, result.claim.token, result.state, cipher.EncryptText(formatError(result.err)), result.retryDelay,
+			update.destination, result.claim.keyDigest)
 	}
 	for _, claim := range update.renewals {
 		batch.Queue(renewLeaseQuery, claim.id, claim.token, update.leaseDuration)
@@ -187,7 +190,7 @@ func buildClaimQuery(prefersRetries bool) string {
 func scanClaim(cipher *encryption.Cipher, row pgx.CollectableRow) (*claim, error) {
 	var c claim
 	var content []byte
-	err := row.Scan(&c.id, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &content, &c.restartAge)
+	err := row.Scan(&c.id, &c.keyDigest, &c.token, &c.attemptCount, &c.proposalID, &c.effect.Destination, &content, &c.restartAge)
 	if err != nil {
 		return nil, err
 	}

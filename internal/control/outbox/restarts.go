@@ -21,7 +21,7 @@ const restartAgeExpression = `(
     OR proposal_ids && (SELECT ARRAY[p.id, p.series_id] FROM pgland.proposals p WHERE p.id = e.proposal_id))
   ORDER BY r.id LIMIT 1)`
 
-var errUnattendedRestart = errors.New("PostgreSQL restarted while no pgland server ran, so a restore may have erased the record of this email: resend it if the database was not restored")
+var errUnattendedRestart = errors.New("PostgreSQL restarted while no pgland server ran, or one of them was lost with it, so a restore may have erased the record of this email: resend it if the database was not restored")
 
 // newRestartOutcome returns the outcome of an email for which restartAgeExpression is restartAge.
 func newRestartOutcome(restartAge time.Duration) outcome {

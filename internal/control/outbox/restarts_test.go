@@ -33,7 +33,7 @@ func TestUnattendedRestartPutsEarlierEmailsInDoubt(t *testing.T) {
 	cluster.Primary.Stop(t)
 	cluster.Primary.Start(t)
 
-	pool, err := primary.Connect(t.Context(), url, slog.New(slog.DiscardHandler), primary.WithHistory(""))
+	pool, err := primary.Connect(t.Context(), url, slog.New(slog.DiscardHandler), primary.WithHistory("", "server"))
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	f.pool = pool

@@ -42,7 +42,7 @@ func (s *Server) waitForDatabase(ctx context.Context) *primary.Pool {
 }
 
 func (s *Server) connectToDatabase(ctx context.Context) (*primary.Pool, error) {
-	pool, err := primary.Connect(ctx, s.config.DatabaseURL, s.logger, primary.WithHistory(s.config.StateDirectory))
+	pool, err := primary.Connect(ctx, s.config.DatabaseURL, s.logger, primary.WithHistory(s.config.StateDirectory, s.config.Name))
 	if err != nil && !errors.Is(err, primary.ErrNoPrimary) && !errors.Is(err, primary.ErrPooler) && !errors.Is(err, postgres.ErrUnsupportedVersion) {
 		err = fmt.Errorf("%w: %w", api.ErrLoginRejected, err)
 	}

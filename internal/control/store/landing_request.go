@@ -31,7 +31,7 @@ func (s *Store) RequestLanding(ctx context.Context, id, principal string, times 
 }
 
 // SaveLandingRequest durably asks for a proposal to land, now or after its rehearsal and approval. If that was
-// asked before, it only replaces the bounds that are not zero in times. It changes nothing if there is a verdict.
+// asked before, it only replaces the bounds that are not zero in times, and ends a [model.HoldRestart]. It changes nothing if there is a verdict.
 // The caller closes the result.
 func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string, times model.LandingTimes) (*LandingRequest, error) {
 	if !isValidID(id) {
@@ -43,6 +43,7 @@ func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string, ti
 	batch.Queue(`
 		UPDATE pgland.proposals SET land_requested_by = $2, land_requested_at = now(), version = version + 1
 		WHERE id = $1 AND land_requested_by IS NULL AND state IN `+openStates, id, principal)
+	queueRestartRelease(batch, id)
 	queueLandingTimes(batch, id, principal, times)
 	queueLandingStart(batch, id)
 	batch.Queue(`SELECT coalesce((SELECT state IN ('sealing', 'landing') FROM pgland.proposals WHERE id = $1), false)`, id).
@@ -53,6 +54,15 @@ func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string, ti
 		return nil, fmt.Errorf("store the landing request: %w", convertTimesError(err))
 	}
 	return request, nil
+}
+
+// queueRestartRelease ends the [model.HoldRestart] of a proposal, and has the leader check it and its parts again.
+func queueRestartRelease(batch *pgx.Batch, id string) {
+	batch.Queue(`
+		WITH released AS (
+		  UPDATE pgland.unattended_restarts SET held_proposal_ids = array_remove(held_proposal_ids, $1) WHERE $1 = ANY (held_proposal_ids) RETURNING 1)
+		UPDATE pgland.proposals SET policy_version = 0, version = version + 1
+		WHERE EXISTS (TABLE released) AND $1 IN (id, series_id) AND state IN `+openStates, id)
 }
 
 // WaitForVerdict is [Store.GetProposal] once the landing has a verdict, or waitContext has ended.

@@ -1,4 +1,5 @@
--- A hold keeps an approved proposal from landing: the freeze, its requested time, or the windows of its tables.
+-- A hold keeps an approved proposal from landing: the freeze, its requested time, the windows of its tables, or an
+-- unattended restart since its request.
 --
 -- Invariants:
 --
@@ -61,10 +62,14 @@ BEGIN
   SELECT p.series_id, subject.land_at, subject.land_before,
       (SELECT freeze_id FROM pgland.overrides WHERE proposal_id = subject.id) AS overridden_id,
       (SELECT to_jsonb(f) - 'is_singleton' FROM pgland.freezes f WHERE is_singleton) AS current_freeze,
-      EXISTS (SELECT FROM pgland.landing_windows) AS has_windows
+      EXISTS (SELECT FROM pgland.landing_windows) AS has_windows,
+      EXISTS (SELECT FROM pgland.unattended_restarts WHERE subject.id = ANY (held_proposal_ids)) AS precedes_restart
     INTO request FROM pgland.proposals p JOIN pgland.proposals subject ON subject.id = coalesce(p.series_id, p.id) WHERE p.id = proposal;
   IF request.current_freeze ->> 'id' <> coalesce(request.overridden_id, '') THEN
     hold := jsonb_build_object('cause', 'freeze', 'freeze', request.current_freeze);
+    RETURN;
+  ELSIF request.precedes_restart THEN
+    hold := jsonb_build_object('cause', 'restart');
     RETURN;
   END IF;
   periods := multirange(tstzrange(request.land_at, request.land_before)) * multirange(tstzrange(moment, NULL));

@@ -5,12 +5,13 @@
 --
 -- 1. The identity has changed: a dump, pg_upgrade or CREATE DATABASE ... TEMPLATE.
 -- 2. The timeline history has a recovery that stopped at a target.
--- 3. A server has confirmed a higher number or timeline than the database has.
+-- 3. A server has confirmed a higher number or timeline than the database has, or a number that it has skipped.
 --    That covers every physical backup, and a failover that lost commits.
 -- 4. The primary was started from a base backup of its own timeline. A standby that was
 --    cloned from one gets a new timeline at its promotion.
 --
--- A restore while no server ran can leave no evidence, so the outbox sends no email from before an unattended restart.
+-- A restore while no server ran can leave no evidence, so the landings that were requested before an
+-- unattended restart are held, and the outbox sends none of their emails.
 
 CREATE OR REPLACE FUNCTION pgland.get_database_identity() RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -26,9 +27,10 @@ RETURN CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg
 -- microseconds, and so above those of every history that a restore has discarded.
 CREATE OR REPLACE FUNCTION pgland.reset_origin() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
+  SELECT setval('pgland.confirmations', greatest(nextval('pgland.confirmations') + (SELECT coalesce(max(confirmation_offset), 0) FROM pgland.origin),
+    (extract(epoch FROM now()) * 1e6)::bigint));
   DELETE FROM pgland.origin;
-  INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(),
-    setval('pgland.confirmations', greatest(nextval('pgland.confirmations'), (extract(epoch FROM now()) * 1e6)::bigint)));
+  INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(), currval('pgland.confirmations'));
   UPDATE pgland.origin SET backup_label = encode(sha256(pg_read_binary_file('backup_label.old', true)), 'hex');
 END;
 
@@ -56,43 +58,67 @@ BEGIN
       AND fields[3] <> 'no recovery target specified' LIMIT 1));
 END $$;
 
--- Records a new primary in pgland.unattended_restarts, and deletes that row if the calling server observed the
--- restart. previous_check_at is when its process last checked the previous primary, or NULL.
-CREATE OR REPLACE FUNCTION pgland.record_restart(previous_check_at timestamptz) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Records a new primary in pgland.unattended_restarts, and deletes that row once servers have observed the
+-- restart. previous_check_at is when the process of the server server_name last checked the previous primary, or NULL.
+CREATE OR REPLACE FUNCTION pgland.record_restart(previous_check_at timestamptz, server_name text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- The margin covers servers that lose the primary together.
+  margin constant interval := '10 seconds';
+  last_heartbeat constant timestamptz := (SELECT coalesce(max(heartbeat_at), '-infinity') FROM pgland.servers);
+  last_value constant bigint := pg_sequence_last_value('pgland.confirmations');
+  clock_offset constant bigint := (extract(epoch FROM now()) * 1e6)::bigint - last_value;
+  requested_ids text[];
 BEGIN
-  UPDATE pgland.origin SET primary_started_at = DEFAULT WHERE primary_started_at <> pg_postmaster_start_time();
+  -- No server draws a number on this primary until this update has committed.
+  UPDATE pgland.origin SET primary_started_at = DEFAULT, confirmation_offset = greatest(confirmation_offset, clock_offset),
+    skipped_confirmations = skipped_confirmations
+      + int8multirange(int8range(last_value + confirmation_offset, last_value + greatest(confirmation_offset, clock_offset), '(]'))
+  WHERE primary_started_at <> pg_postmaster_start_time();
   IF FOUND THEN
-    INSERT INTO pgland.unattended_restarts (last_heartbeat_at, last_effect_number, proposal_ids) VALUES (
-      (SELECT coalesce(max(heartbeat_at), '-infinity') FROM pgland.servers),
-      (SELECT coalesce(max(sequence_number), 0) FROM pgland.effects),
-      ARRAY(SELECT id FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing') AND land_requested_by IS NOT NULL));
+    requested_ids := ARRAY(SELECT id FROM pgland.proposals WHERE state IN ('queued', 'rehearsing', 'rehearsed', 'sealing', 'landing') AND land_requested_by IS NOT NULL);
+    INSERT INTO pgland.unattended_restarts (last_heartbeat_at, missing_observers, last_effect_number, proposal_ids, held_proposal_ids) VALUES (
+      last_heartbeat, ARRAY(SELECT name FROM pgland.servers WHERE heartbeat_at > last_heartbeat - margin),
+      (SELECT coalesce(max(sequence_number), 0) FROM pgland.effects), requested_ids, requested_ids);
   END IF;
-  -- A server that was paused or disconnected while another ran is no observer. The margin covers servers that lose the primary together.
+  -- A server that was paused or disconnected while another ran is no observer.
+  UPDATE pgland.unattended_restarts SET missing_observers = array_remove(missing_observers, server_name)
+  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + margin;
+  -- One observer suffices if this process ran, as a standby or after a quick restart, when it last saw the previous primary.
+  -- After a longer absence another server may have worked on, and a restore may have erased its heartbeats.
   DELETE FROM pgland.unattended_restarts
-  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + interval '10 seconds';
+  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + margin
+    AND (primary_started_at < previous_check_at + margin OR missing_observers = '{}');
+  IF FOUND AND requested_ids IS NULL THEN
+    UPDATE pgland.settings SET policy_version = policy_version + 1; -- The leader then starts the landings that it has held.
+  END IF;
 END $$;
 
 -- Compares the database with the highest timeline and number that the calling server has confirmed, which are 0 if it knows
--- none. It stores evidence of a restore for the other servers, and returns find_restore_cause. record_restart describes previous_check_at.
-CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint, previous_check_at timestamptz DEFAULT NULL) RETURNS text
+-- none. It stores evidence of a restore for the other servers, and returns find_restore_cause. record_restart describes the other parameters.
+CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confirmed_number bigint, previous_check_at timestamptz DEFAULT NULL,
+  server_name text DEFAULT NULL) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  -- The sequence is read first, so origin has every range that was skipped before that value.
+  last_value bigint := pg_sequence_last_value('pgland.confirmations');
   origin pgland.origin := (SELECT o FROM pgland.origin o);
   cause text := pgland.find_restore_cause();
 BEGIN
   IF session_user <> 'pgland' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
-  ELSIF cause IS NOT NULL THEN
-    RETURN cause;
   END IF;
-  PERFORM set_config('synchronous_commit', 'off', true);
-  IF confirmed_number >= origin.first_confirmation
-    AND (confirmed_timeline > pgland.get_timeline() OR confirmed_number > pg_sequence_last_value('pgland.confirmations'))
+  PERFORM set_config('synchronous_commit', 'local', true);
+  IF cause IS NULL AND confirmed_number >= origin.first_confirmation AND (confirmed_timeline > pgland.get_timeline()
+    OR confirmed_number > last_value + origin.confirmation_offset OR confirmed_number <@ origin.skipped_confirmations)
   THEN
     cause := format('it lacks commits that a server confirmed on timeline %s', confirmed_timeline);
-    UPDATE pgland.origin SET restore_cause = cause WHERE restore_cause IS NULL;
+  END IF;
+  IF cause IS NOT NULL THEN
+    -- A promotion would hide the evidence of a backup's label. An adoption since the read of origin has answered it.
+    UPDATE pgland.origin o SET restore_cause = cause WHERE o.restore_cause IS NULL AND o.first_confirmation = origin.first_confirmation;
   ELSIF origin.primary_started_at <> pg_postmaster_start_time() OR previous_check_at IS NOT NULL THEN
-    PERFORM pgland.record_restart(previous_check_at);
+    PERFORM pgland.record_restart(previous_check_at, server_name);
   END IF;
   RETURN cause;
 END $$;

@@ -11,6 +11,8 @@ export function describeHold({ cause, until, windows, freeze }) {
   switch (cause) {
     case "freeze":
       return `the freeze by ${freeze.principal} has ended`;
+    case "restart":
+      return "another \"pgland land\", because PostgreSQL restarted unobserved";
     case "time":
       return `its requested time, ${formatTime(until)}`;
     case "window":
