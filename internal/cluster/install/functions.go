@@ -41,7 +41,7 @@ type definition struct {
 
 var listDefinitions = sync.OnceValues(func() (definitions []definition, err error) {
 	for _, file := range functionScripts {
-		tree, err := pgquery.Parse(file.sql + ";")
+		tree, err := pgquery.Parse(file.sql + ";") //nolint:forbidigo // The files are embedded in the program.
 		if err != nil {
 			return nil, fmt.Errorf("parse %s: %w", file.path, err)
 		}
