@@ -178,22 +178,22 @@ func TestMigrationLandsSeveralDataChangesBesideNewRows(t *testing.T) {
 CREATE TABLE ranks (id int PRIMARY KEY);
 INSERT INTO ranks VALUES (1), (2);
 ALTER TABLE wallets ADD rank_id int NOT NULL DEFAULT 1 REFERENCES ranks, ADD tier text, ALTER tier SET DEFAULT 'basic';
-UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100;`
+UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AND tier IS NULL;`
 	rehearsed := h.rehearseAfter("", source)
 	require.Len(t, rehearsed.Rehearsal.MigrationParts, 5)
 	require.EqualValues(t, 102, rehearsed.Rehearsal.Result.CountWrites())
-	// The new row gets the added columns' defaults, which the second change replaces.
+	// The new row gets the added columns' defaults, which the second change names and replaces.
 	h.execute("INSERT INTO wallets (id) VALUES (0)")
 	h.landWithReason(rehearsed.ID, "")
 	require.EqualValues(t, 101, h.queryInteger("SELECT count(*) FROM wallets WHERE rank_id = 2 AND tier = 'gold'"))
 
-	// A value that a customer has chosen is protected, and each change has its own drift limit.
+	// A value that a customer has chosen is protected even if it equals the default, and each change has its own drift limit.
 	id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD level text DEFAULT 'low';\nUPDATE wallets SET level = 'high' WHERE id <= 100;").ID
 	h.restartServer("schema_step_after_commit=kill")
 	_, err := h.api.RequestLanding(h.ctx, id)
 	require.NoError(t, err)
 	h.waitForFailpoint()
-	h.execute("INSERT INTO wallets (id, level) VALUES (-1, 'chosen')")
+	h.execute("INSERT INTO wallets (id, level) VALUES (-1, 'low')")
 	h.startServer(h.Servers[0])
 	h.landWithReason(id, model.ReasonOverwrite)
 	id = h.rehearseAfter("", "-- pgland:migration\nUPDATE wallets SET points = points + 1;\nCREATE INDEX ON ranks (id);\nUPDATE ranks SET id = id;").ID

@@ -40,7 +40,7 @@ func TestSuccessorCannotOverwriteCustomerWrites(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	const (
-		freeze      = `UPDATE cards SET frozen_at = now(), credit = credit + 5 WHERE id = 1`
+		freeze      = `UPDATE cards SET updated_at = now(), credit = credit + 5 WHERE id = 1`
 		deposit     = `UPDATE cards SET credit = credit + 900 WHERE id = 1`
 		resetCredit = `UPDATE cards SET credit = 0 WHERE id = 1`
 		insert      = `INSERT INTO cards (id, credit) VALUES (random(2, 1000000000), 1)`
@@ -64,9 +64,9 @@ func TestSuccessorCannotOverwriteCustomerWrites(t *testing.T) {
 		{[]string{freeze}, resetCredit, "", deposit, model.ReasonOverwrite},
 		{[]string{insert}, `UPDATE cards SET credit = 7 WHERE id > 1`, "", `UPDATE cards SET credit = 900`, model.ReasonOverwrite},
 		{[]string{`INSERT INTO cards SELECT 2, now(), credit FROM cards`}, `UPDATE cards SET credit = 7 WHERE id = 2`, deposit, "", model.ReasonOverwrite},
-		{[]string{`UPDATE cards SET frozen_at = to_timestamp(credit)`}, `UPDATE cards SET frozen_at = NULL`, deposit, "", model.ReasonOverwrite},
+		{[]string{`UPDATE cards SET updated_at = to_timestamp(credit)`}, `UPDATE cards SET updated_at = NULL`, deposit, "", model.ReasonOverwrite},
 	} {
-		h.execute(`DROP TABLE IF EXISTS cards; CREATE TABLE cards (id int PRIMARY KEY, frozen_at timestamptz, credit int); INSERT INTO cards VALUES (1, NULL, 100)`)
+		h.execute(`DROP TABLE IF EXISTS cards; CREATE TABLE cards (id int PRIMARY KEY, updated_at timestamptz, credit int); INSERT INTO cards VALUES (1, NULL, 100)`)
 		ids := []string{""}
 		for _, source := range append(test.predecessors, test.source) {
 			ids = append(ids, h.rehearseAfter(ids[len(ids)-1], source).ID)

@@ -177,9 +177,6 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	if err == nil && len(laterSections) > 0 && laterSections[0].ChangeSource != "" {
 		err = migration.CheckSessionState(file, rehearsed.Evidence.Footprint)
 	}
-	if err == nil {
-		err = r.schema.MarkDefaults(ctx, session.GetConnection(), rehearsed.Evidence.Baseline)
-	}
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err
 	}

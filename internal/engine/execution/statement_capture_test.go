@@ -149,12 +149,12 @@ func TestRehearsalOfASmallStatementCreatesNoCaptureTable(t *testing.T) {
 func TestTypedCaptureOmitsOnlyStampedRowsFromTheBaseline(t *testing.T) {
 	t.Parallel()
 	session := connectRunner(t, installtest.NewDatabase(t, `
-		CREATE TABLE accounts (id int PRIMARY KEY, updated_at timestamptz, seen_at timestamp(0), closed_at timestamptz, expires_at timestamptz, note text);
+		CREATE TABLE accounts (id int PRIMARY KEY, updated_at timestamptz, modified_at timestamp(0), closed_at timestamptz, expires_at timestamptz, note text);
 		INSERT INTO accounts SELECT n, '2020-01-01', NULL, CASE WHEN n = 200 THEN timestamptz '2020-01-01' END,
 		  CASE WHEN n = 200 THEN timestamptz '3000-01-01' ELSE '2020-01-01' END, repeat('x', n / 200 * 1000) FROM generate_series(1, 200) n`))
 	for assignments, listsLastRow := range map[string]bool{
 		`updated_at = clock_timestamp()`:                                      false,
-		`updated_at = now(), seen_at = now() AT TIME ZONE 'UTC'`:              false,
+		`updated_at = now(), modified_at = now() AT TIME ZONE 'UTC'`:              false,
 		`updated_at = CASE WHEN id < 200 THEN now() END`:                      true,
 		`updated_at = now() + id / 200 * interval '1 day'`:                    true,
 		`updated_at = now() - id / 200 * interval '1 day'`:                    true,

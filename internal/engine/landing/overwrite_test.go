@@ -90,8 +90,8 @@ func TestOverwriteRulePassesUnchangedRows(t *testing.T) {
 func TestOverwriteRulePassesRowWithAnotherWrittenColumn(t *testing.T) {
 	f := newFixture(t, `
 		CREATE TABLE offers (id int PRIMARY KEY, tier text NOT NULL, discount int NOT NULL);
-		INSERT INTO offers VALUES (1, 'gold', 0), (2, 'basic', 0)`)
-	request := f.prepare("-- pgland:drift max 100\nUPDATE offers SET discount = 10 WHERE tier = 'gold'")
+		INSERT INTO offers VALUES (1, 'gold', 0), (2, 'basic', 3)`)
+	request := f.prepare("-- pgland:drift max 100\nDO $$ BEGIN UPDATE offers SET discount = discount + 10 WHERE tier = 'gold'; END $$")
 	request.OldestRunningXID = f.queryText(`SELECT pg_current_xact_id()`)
 	f.write(`UPDATE offers SET tier = 'gold' WHERE id = 2`)
 	f.requireLanded(request)

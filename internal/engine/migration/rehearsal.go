@@ -35,8 +35,6 @@ type Rehearser struct {
 	// unrepeatableColumns have another value in the existing rows of the primary than in those of the branch.
 	unrepeatableColumns []addedColumn
 
-	// addedColumns are those that the file has added to existing tables.
-	addedColumns []addedColumn
 	// hasDefinedFunction is true after a CREATE FUNCTION or CREATE PROCEDURE.
 	hasDefinedFunction bool
 

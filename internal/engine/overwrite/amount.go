@@ -44,6 +44,11 @@ func (c NumberChange) hasSameAmount(other NumberChange, kind valueKind) bool {
 	return difference.Sign() == 0 || c.After != other.After && math.Abs(roundingError) < magnitude*floatPrecisions[kind]
 }
 
+// isEqualNumber ignores the scale of two numbers.
+func isEqualNumber(text, otherText string) bool {
+	return text == otherText || NumberChange{Before: text, After: otherText}.hasSameAmount(NumberChange{Before: "0", After: "0"}, kindDecimal)
+}
+
 // getIntegerAmount returns false unless both values are integers whose difference cannot overflow.
 func (c NumberChange) getIntegerAmount() (int64, bool) {
 	before, beforeError := strconv.ParseInt(c.Before, 10, 63)

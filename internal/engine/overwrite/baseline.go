@@ -40,10 +40,19 @@ type ColumnBaseline struct {
 	HasMixedAmounts bool          `json:"has_mixed_amounts,omitempty"`
 	// HasPartialAmounts is true if a row's new value can lack a later write.
 	HasPartialAmounts bool `json:"has_partial_amounts,omitempty"`
-	// HasOmittedValue is true if an omitted row had an old value other than NULL.
-	HasOmittedValue bool `json:"has_omitted_value,omitempty"`
-	// AddedDefault is the constant default of a column that the same migration has added. In a new row, it counts as NULL does.
-	AddedDefault *string `json:"added_default,omitempty"`
+	// HasMixedResults is true if a changed row got another number than that of FirstChange.
+	HasMixedResults bool `json:"has_mixed_results,omitempty"`
+	// HasValue is true if a row had an old value other than NULL.
+	HasValue bool `json:"has_value,omitempty"`
+	// AddedKeyHashes has the documentChange.keyHashes that all rows with such a value share.
+	AddedKeyHashes []byte `json:"added_key_hashes,omitempty"`
+	// CoversAllValues is true if the column was NULL in every row that the rehearsal did not write.
+	CoversAllValues bool `json:"covers_all_values,omitempty"`
+}
+
+// isConstantResult reports whether the rehearsal gave result, which can be nil, to every row that it changed.
+func (c *ColumnBaseline) isConstantResult(result *value) bool {
+	return c.FirstChange != nil && !c.HasMixedResults && result != nil && isEqualNumber(result.text, c.FirstChange.After)
 }
 
 // unknownTable is the key of an entry that stands for every table.
@@ -161,6 +170,9 @@ func (b *baselineBuilder) addChange(change parsedChange, clock Clock, limits Lim
 		data = cell.appendTo(data)
 		hasValue = hasValue || cell.before != ""
 		rehearsed.Columns[position].addCell(cell, compared.kind, change)
+		if !change.oldValues[compared.index].isNull {
+			rehearsed.Columns[position].addOldValue(cell, compared.kind)
+		}
 	}
 	if !change.hasUnknownOrigin && hasValue && b.storeRow(rehearsed, change, data, limits) {
 		return
@@ -168,7 +180,6 @@ func (b *baselineBuilder) addChange(change parsedChange, clock Clock, limits Lim
 	rehearsed.IsTruncated = rehearsed.IsTruncated || hasValue
 	for position, compared := range change.table.comparedColumns {
 		summary := &rehearsed.Columns[position]
-		summary.HasOmittedValue = summary.HasOmittedValue || !change.oldValues[compared.index].isNull
 		summary.HasMixedAmounts = summary.HasMixedAmounts || change.newValues == nil || change.oldValues[compared.index] == change.newValues[compared.index]
 	}
 }
@@ -198,7 +209,7 @@ func (c *parsedChange) describeCell(compared column, clock Clock) rehearsedCell 
 		return rehearsedCell{before: newDigest(before, compared.kind)}
 	}
 	after := c.newValues[compared.index]
-	if before != after && clock.isStamp(before, after, compared.kind) {
+	if before != after && compared.isModificationTime && clock.isStamp(before, after, compared.kind) {
 		return rehearsedCell{}
 	}
 	cell := rehearsedCell{before: newDigest(before, compared.kind), isReplaced: slices.Contains(c.replacedIndexes, compared.index)}
@@ -221,5 +232,18 @@ func (c *ColumnBaseline) addCell(cell rehearsedCell, kind valueKind, change pars
 		c.FirstChange = new(number)
 	case !c.HasMixedAmounts:
 		c.HasMixedAmounts = !number.hasSameAmount(*c.FirstChange, kind)
+		c.HasMixedResults = c.HasMixedResults || !isEqualNumber(number.After, c.FirstChange.After)
 	}
+}
+
+// addOldValue takes a cell whose old value is not NULL.
+func (c *ColumnBaseline) addOldValue(cell rehearsedCell, kind valueKind) {
+	switch {
+	case kind != kindJSON:
+	case c.HasValue:
+		c.AddedKeyHashes = intersectKeyHashes(c.AddedKeyHashes, cell.change)
+	default:
+		c.AddedKeyHashes = []byte(cell.change)
+	}
+	c.HasValue = true
 }

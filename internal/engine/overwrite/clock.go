@@ -1,6 +1,12 @@
 package overwrite
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pgland/pgland/internal/sql/catalog"
+)
 
 const (
 	// clockTolerance covers a column that rounds to seconds.
@@ -8,6 +14,20 @@ const (
 	// The capture prints times in ISO style and in UTC.
 	timestampWithZoneLayout = time.DateTime + "-07"
 )
+
+// modificationTimeNames match in any case, and with or without underscores.
+var modificationTimeNames = []string{
+	"updated_at", "updated_on", "update_time", "modified_at", "modified_on", "date_modified", "last_update", "last_updated", "last_modified",
+}
+
+// isModificationTime reports whether the current time may replace a customer's time in the column of root with this name.
+func (r *Rule) isModificationTime(root *catalog.Table, name string) bool {
+	isName := func(listed string) bool {
+		return strings.EqualFold(strings.ReplaceAll(listed, "_", ""), strings.ReplaceAll(name, "_", ""))
+	}
+	return slices.ContainsFunc(modificationTimeNames, isName) ||
+		r.Analysis.HasAllAssignments && !slices.Contains(r.Analysis.Tables[root.QualifiedName].AssignedColumns, name)
+}
 
 // Clock has the readings of the database's clock between which an execution has run.
 type Clock struct {

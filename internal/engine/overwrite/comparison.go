@@ -97,7 +97,7 @@ func (r *Recorder) findViolation(change parsedChange) (found *violation) {
 	for _, protected := range root.protectedColumns {
 		cell := change.newCell(protected, cells)
 		dependsOnAge := trustsAge || cell.rehearsed.before == ""
-		if change.isUnchanged && dependsOnAge || cell.passes(r.clock) {
+		if change.isUnchanged && dependsOnAge || cell.passes(r.clock) || r.rule.hasDirective(change.before.leaf, protected.name) {
 			continue
 		}
 		if found == nil {
@@ -123,15 +123,17 @@ type landedCell struct {
 	rehearsed  rehearsedCell
 	// rehearsedNumber is nil if the rehearsal has no amount for the cell.
 	rehearsedNumber *NumberChange
-	// canFillAbsence is true if a NULL or an absent JSON key cannot be the removal of a value that the rehearsal saw.
-	canFillAbsence bool
-	// hasAddedDefault is true if the cell is in a new row, and has [ColumnBaseline.AddedDefault].
-	hasAddedDefault bool
+	// wasEmpty is true if the cell is in a new row, and no row had a value in its column at the rehearsal.
+	wasEmpty bool
+	// absentKeyHashes, in a new row, has the JSON keys that no row had at the rehearsal.
+	absentKeyHashes    string
+	isModificationTime bool
 }
 
 // newCell takes rehearsedCells as nil if the baseline lacks the row.
 func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell) landedCell {
 	cell := landedCell{kind: protected.kind, before: c.oldValues[protected.index], isReplaced: slices.Contains(c.replacedIndexes, protected.index)}
+	cell.isModificationTime = protected.isModificationTime
 	if c.newValues != nil {
 		cell.after = &c.newValues[protected.index]
 	}
@@ -151,14 +153,16 @@ func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell)
 	case rehearsedCells != nil:
 		cell.rehearsed = rehearsedCells[protected.rehearsedIndex]
 		cell.rehearsedNumber = &NumberChange{Before: cell.rehearsed.before.getText(), After: cell.rehearsed.change}
-	case !summary.HasMixedAmounts:
+	case !summary.HasMixedAmounts && !summary.isConstantResult(cell.after):
 		cell.rehearsedNumber = summary.FirstChange
 	}
 	if summary.HasPartialAmounts {
 		cell.rehearsedNumber = nil
 	}
-	cell.canFillAbsence = rehearsedCells == nil && len(c.table.Key) > 0 && !summary.HasOmittedValue
-	cell.hasAddedDefault = rehearsedCells == nil && len(c.table.Key) > 0 && summary.AddedDefault != nil && cell.before == value{text: *summary.AddedDefault}
+	if rehearsedCells == nil && len(c.table.Key) > 0 && summary.CoversAllValues {
+		cell.wasEmpty = !summary.HasValue
+		cell.absentKeyHashes = string(summary.AddedKeyHashes)
+	}
 	return cell
 }
 
@@ -173,22 +177,22 @@ func (c *landedCell) passes(clock Clock) bool {
 		return true
 	case c.after == nil:
 		return false
-	case !c.isReplaced && !c.rehearsed.isReplaced, c.hasAddedDefault:
+	case !c.isReplaced && !c.rehearsed.isReplaced:
 		return true
 	case c.keepsValue(): // If that is also the rehearsal's result, two equal increments would become one.
 		return !c.kind.isNumber() || c.before.isNull || c.after.text != c.rehearsed.change
-	case c.before.isNull && c.canFillAbsence:
+	case c.before.isNull && c.wasEmpty:
 		return true
 	case c.kind.isNumber():
 		return c.rehearsedNumber != nil && c.rehearsedNumber.hasSameAmount(NumberChange{Before: c.before.text, After: c.after.text}, c.kind)
 	case c.kind == kindJSON:
 		change := compareDocuments(c.before, *c.after)
-		return change.isCoveredBy(c.rehearsed.change) || !change.replacesValue && c.canFillAbsence
+		return change.isCoveredBy(c.rehearsed.change) || !change.replacesValue && (c.wasEmpty || change.isCoveredBy(c.absentKeyHashes))
 	}
-	return clock.isStamp(c.before, *c.after, c.kind)
+	return c.isModificationTime && clock.isStamp(c.before, *c.after, c.kind)
 }
 
 // keepsValue ignores the scale of a number.
 func (c *landedCell) keepsValue() bool {
-	return c.before == *c.after || c.kind == kindDecimal && NumberChange{Before: c.before.text, After: c.after.text}.hasSameAmount(NumberChange{Before: "0", After: "0"}, c.kind)
+	return c.before == *c.after || c.kind == kindDecimal && isEqualNumber(c.before.text, c.after.text)
 }

@@ -77,14 +77,19 @@ func (c *documentChange) addKey(path string, oldValue any) {
 
 // isCoveredBy reports whether the rehearsal changed each key of c too, and found the same value there.
 func (c *documentChange) isCoveredBy(rehearsedKeyHashes string) bool {
-	isRehearsed := map[string]bool{}
-	for hash := range slices.Chunk([]byte(rehearsedKeyHashes), keyHashBytes) {
-		isRehearsed[string(hash)] = true
+	return len(intersectKeyHashes(c.keyHashes, rehearsedKeyHashes)) == len(c.keyHashes)
+}
+
+// intersectKeyHashes returns those of keyHashes that otherKeyHashes has.
+func intersectKeyHashes(keyHashes []byte, otherKeyHashes string) (shared []byte) {
+	isOther := map[string]bool{}
+	for hash := range slices.Chunk([]byte(otherKeyHashes), keyHashBytes) {
+		isOther[string(hash)] = true
 	}
-	for hash := range slices.Chunk(c.keyHashes, keyHashBytes) {
-		if !isRehearsed[string(hash)] {
-			return false
+	for hash := range slices.Chunk(keyHashes, keyHashBytes) {
+		if isOther[string(hash)] {
+			shared = append(shared, hash...)
 		}
 	}
-	return true
+	return shared
 }

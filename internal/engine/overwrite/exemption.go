@@ -32,6 +32,16 @@ func (u Update) IsExempt() bool {
 	return slices.ContainsFunc(u.Conditions, u.namesOldValue) || getValueKind(u.Column) != kindJSON && u.usesOldValue(u.Value)
 }
 
+// RequiresNull reports whether a condition can be true only if the old value is NULL. The author then allows any new value, also that of a trigger.
+func (u Update) RequiresNull() bool { return slices.ContainsFunc(u.Conditions, u.testsForNull) }
+
+func (u Update) testsForNull(condition *pg.Node) bool {
+	if conjunction := condition.GetBoolExpr(); conjunction.GetBoolop() == pg.BoolExprType_AND_EXPR {
+		return slices.ContainsFunc(conjunction.Args, u.testsForNull)
+	}
+	return condition.GetNullTest() != nil && u.namesOldValue(condition)
+}
+
 // usesOldValue reports whether every branch of value has the old value as an operand.
 func (u Update) usesOldValue(value *pg.Node) bool {
 	switch node := syntax.Unwrap(value).(type) {

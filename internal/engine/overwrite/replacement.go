@@ -58,27 +58,28 @@ func (r *Recorder) recordInsert(write Write) error {
 	if err != nil {
 		return err
 	}
-	exemption := deleted.table.exemptions[write.StatementIndex]
-	if !isMove || !exemption.CoversMoves {
-		exemption = Exemption{}
+	var exemptNames []string
+	if isMove {
+		exemptNames = deleted.table.exemptions[write.StatementIndex].Columns
 	}
-	next.addReplacedColumns(exemption.Columns)
+	next.addReplacedColumns(exemptNames)
 	r.extendChange(changeIndex, next)
 	return r.trackResult(changeIndex, next, write)
 }
 
 // findReplacedRow returns the index of the deleted row that insert replaces, or insertedRow. An update that
 // moves a row to another partition is captured as a delete and an insert, which can have different keys.
+// Only the syntax of a top-level statement can show that they are not of two unrelated rows.
 func (r *Recorder) findReplacedRow(insert Write) (changeIndex int, isMove bool, err error) {
 	last, followsDelete := r.lastDeletes[insert.Table.RootOID]
 	delete(r.lastDeletes, insert.Table.RootOID)
 	movedIndex := insertedRow
-	if followsDelete && last.statementIndex == insert.StatementIndex && last.leafOID != insert.Table.OID {
+	root := r.getTable(insert.Table)
+	if followsDelete && last.statementIndex == insert.StatementIndex && last.leafOID != insert.Table.OID && root.exemptions[insert.StatementIndex].CoversMoves {
 		movedIndex = last.changeIndex
 	}
 	var keys []uniqueValue
 	if len(r.deletedRows) > 0 {
-		root := r.getTable(insert.Table)
 		values, err := root.parseVersion(version{insert.Table, *insert.After})
 		if err != nil {
 			return 0, false, err

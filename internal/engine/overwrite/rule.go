@@ -16,6 +16,8 @@ import (
 type Analysis struct {
 	// HasHiddenWrites is true if the file can also update or delete rows of any other table and column.
 	HasHiddenWrites bool `json:"has_hidden_writes,omitempty"`
+	// HasAllAssignments is true if only triggers can change a column that [TableAnalysis.AssignedColumns] omits.
+	HasAllAssignments bool `json:"has_all_assignments,omitempty"`
 	// Tables is by the qualified name of each root table in which the file can update or delete.
 	Tables map[string]TableAnalysis `json:"tables,omitempty"`
 }
@@ -24,6 +26,8 @@ type Analysis struct {
 type TableAnalysis struct {
 	// ComparedColumns lists the columns that a write without an exemption can change or delete.
 	ComparedColumns []string `json:"compared_columns,omitempty"`
+	// AssignedColumns lists the columns that code outside triggers can assign. A delete and an insert assign all.
+	AssignedColumns []string `json:"assigned_columns,omitempty"`
 	// Exemptions is by the index of a top-level statement that updates the table.
 	Exemptions map[int]Exemption `json:"exemptions,omitempty"`
 }
@@ -31,13 +35,14 @@ type TableAnalysis struct {
 // Exemption has the columns whose changes by one statement need no comparison. See [Update.IsExempt].
 type Exemption struct {
 	Columns []string `json:"columns,omitempty"`
-	// CoversMoves is true if the statement deletes a row only to move it to another partition.
+	// CoversMoves is true if the statement deletes or inserts a row only to move it to another partition.
 	CoversMoves bool `json:"covers_moves,omitempty"`
 }
 
 // InsertStatements returns a for a file with count further statements after lastIndex.
 func (a Analysis) InsertStatements(lastIndex, count int) Analysis {
-	shifted := Analysis{HasHiddenWrites: a.HasHiddenWrites, Tables: map[string]TableAnalysis{}}
+	shifted := a
+	shifted.Tables = map[string]TableAnalysis{}
 	for name, table := range a.Tables {
 		exemptions := map[int]Exemption{}
 		for index, exemption := range table.Exemptions {
@@ -46,7 +51,8 @@ func (a Analysis) InsertStatements(lastIndex, count int) Analysis {
 			}
 			exemptions[index] = exemption
 		}
-		shifted.Tables[name] = TableAnalysis{ComparedColumns: table.ComparedColumns, Exemptions: exemptions}
+		table.Exemptions = exemptions
+		shifted.Tables[name] = table
 	}
 	return shifted
 }
@@ -82,8 +88,8 @@ type Rule struct {
 
 // allowedColumn has an empty name for all columns of the table.
 type allowedColumn struct {
-	rootOID uint32
-	name    string
+	tableOID uint32
+	name     string
 }
 
 // NewRule resolves the allowed columns of file. Every error is a *model.Refusal.
@@ -117,20 +123,36 @@ func (r *Rule) Prepare(ctx context.Context, querier catalog.Querier, analysis An
 	return err
 }
 
-// allowColumn covers the partition tree of table, and the tables that inherit from it.
+// allowColumn covers table, its partitions and the tables that inherit from it.
 func (r *Rule) allowColumn(table *catalog.Table, name string) {
+	r.allowed[allowedColumn{table.OID, name}] = true
 	for _, leaf := range r.catalog.ListLeaves(table.OID) {
-		r.allowed[allowedColumn{leaf.RootOID, name}] = true
+		r.allowed[allowedColumn{leaf.OID, name}] = true
 	}
 }
 
+// hasDirective reports whether a directive allows the column with this name in every row of table.
+func (r *Rule) hasDirective(table *catalog.Table, name string) bool {
+	return r.allowed[allowedColumn{table.OID, ""}] || r.allowed[allowedColumn{table.OID, name}]
+}
+
+// HasPartitionDirective reports whether a directive covers only some partitions of root. It applies only if [Write.Table] is a leaf.
+func (r *Rule) HasPartitionDirective(root *catalog.Table) bool {
+	for allowed := range r.allowed {
+		if r.catalog.GetRoot(allowed.tableOID).OID == root.OID && !r.hasDirective(root, allowed.name) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Rule) allowsTable(root *catalog.Table) bool {
-	return r.allowed[allowedColumn{root.OID, ""}] || r.declarations.HasTable(declaration.Overwrite, root.QualifiedName)
+	return r.hasDirective(root, "") || r.declarations.HasTable(declaration.Overwrite, root.QualifiedName)
 }
 
 // IsProtected reports whether the rule applies to a column of a root table.
 func (r *Rule) IsProtected(root *catalog.Table, column catalog.Column) bool {
-	return !column.IsGenerated && !r.allowsTable(root) && !r.allowed[allowedColumn{root.OID, column.Name}] &&
+	return !column.IsGenerated && !r.allowsTable(root) && !r.hasDirective(root, column.Name) &&
 		!r.declarations.HasColumn(declaration.Overwrite, root.QualifiedName, column.Name)
 }
 
@@ -151,7 +173,7 @@ type Selection struct {
 	AllowedLeaves    []uint32
 	ComparedLeaves   []uint32
 	ExemptStatements []int
-	// TimeColumns has, by root OID, the compared columns of the tables in which all of those are timestamps. Of
+	// TimeColumns has, by root OID, the compared columns of the tables in which all of those are modification times. Of
 	// the updates that only set them to the current time, a new [Baseline] needs just one.
 	TimeColumns map[uint32][]string
 }
@@ -182,7 +204,7 @@ func (r *Rule) addTimeColumns(timeColumns map[uint32][]string, root *catalog.Tab
 			continue
 		}
 		kind := getValueKind(column)
-		if r.Baseline != nil || kind != kindTimestamp && kind != kindTimestampWithZone {
+		if r.Baseline != nil || kind != kindTimestamp && kind != kindTimestampWithZone || !r.isModificationTime(root, column.Name) {
 			return
 		}
 		names = append(names, column.Name)

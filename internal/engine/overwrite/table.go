@@ -36,6 +36,8 @@ type column struct {
 	index  int
 	kind   valueKind
 	format string
+	// isModificationTime is the result of [Rule.isModificationTime].
+	isModificationTime bool
 	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
 	rehearsedIndex int
 }
@@ -52,6 +54,7 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 			continue
 		}
 		protected := column{name: definition.Name, index: index, kind: getValueKind(definition), format: getValueFormat(r.catalog, definition), rehearsedIndex: -1}
+		protected.isModificationTime = protected.kind >= kindTimestampWithZone && r.isModificationTime(root, definition.Name)
 		if created.hasRehearsedKey() {
 			protected.rehearsedIndex = slices.IndexFunc(created.rehearsed.Columns, func(stored ColumnBaseline) bool {
 				return stored.Name == protected.name && stored.Format == protected.format

@@ -254,6 +254,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
 	}
+	if err := program.Overwrites.FindEmptyColumns(ctx, connection, baseline, outcome.Result.CountWrites()); err != nil {
+		return nil, err
+	}
 	for _, inspect := range hooks.Inspectors {
 		if err := inspect(rehearsal); err != nil {
 			return nil, err

@@ -46,7 +46,7 @@ func (p *plan) formatIsUnchanged(t *table, isRange bool) string {
 	if p.program.OldestRunningXID == "" {
 		return "false"
 	}
-	isOld := fmt.Sprintf(`(pg_catalog.age(t.xmin) > pg_catalog.age(%s::pg_catalog.xid8::pg_catalog.xid)
+	isOld := fmt.Sprintf(`(pgland.expand_xid(t.xmin, (SELECT pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()))) < %s::pg_catalog.int8
 		AND t.tableoid = ANY ((SELECT pgland.filter_unchanged_tables(ARRAY[%s]::pg_catalog.oid[], %[1]s))::pg_catalog.oid[]))`,
 		syntax.QuoteLiteral(p.program.OldestRunningXID), t.formatLeafOIDs())
 	if !isRange {
@@ -98,6 +98,11 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 		if isRefusal && len(s.table.fragments) > 0 && recorder.RefusesDelete(s.table.QualifiedName) {
 			// Another batch can have the insert that makes this delete an update.
 			declination := newDeclination("it deletes and inserts rows of %s, and %s", s.table.QualifiedName, refusal.Message)
+			declination.Hint = refusal.Hint
+			return declination
+		}
+		if isRefusal && b.job.program.Overwrites.HasPartitionDirective(s.table.Table) {
+			declination := newDeclination("pgland:overwrite names a partition of %s, which staging cannot tell from the others, and %s", s.table.QualifiedName, refusal.Message)
 			declination.Hint = refusal.Hint
 			return declination
 		}

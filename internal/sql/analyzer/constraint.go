@@ -51,7 +51,7 @@ func (a *analyzer) addWrite(current *write, env environment) {
 		}
 		if sliceset.ContainsAny(current.columns, table.PartitionColumns) { // The row can move to another partition.
 			a.addWrite(&write{operation: operationDelete, target: current.target, isMove: true}, env)
-			a.addWrite(&write{operation: operationInsert, target: current.target}, env)
+			a.addWrite(&write{operation: operationInsert, target: current.target, isMove: true}, env)
 			current.columns = sliceset.Add(current.columns, a.listTriggerColumns(table, operationInsert)...)
 		}
 		if current.target.lockMode == "" {

@@ -14,8 +14,8 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// isExemptAssignment applies the overwrite rule's test of syntax. conditions are true for each updated row.
-func (a *analyzer) isExemptAssignment(assigned *column, assignment *pg.ResTarget, conditions []*pg.Node, env environment) bool {
+// recordExemption applies the overwrite rule's test of syntax to an assignment of current. conditions are true for each updated row.
+func (a *analyzer) recordExemption(current *write, assigned *column, assignment *pg.ResTarget, conditions []*pg.Node, env environment) {
 	update := overwrite.Update{
 		Column: assigned.attribute.Column, Conditions: conditions, IsBuiltinCall: a.isLibraryCall,
 		IsOldValue:       func(reference *pg.ColumnRef) bool { return env.scope.resolve(reference) == assigned },
@@ -24,7 +24,12 @@ func (a *analyzer) isExemptAssignment(assigned *column, assignment *pg.ResTarget
 	if len(assignment.Indirection) == 0 {
 		update.Value = syntax.GetAssignedValue(assignment.Val)
 	}
-	return !env.isNested && update.IsExempt()
+	if !env.isNested && update.IsExempt() {
+		current.exemptColumns = sliceset.Add(current.exemptColumns, assigned.attribute.Name)
+	}
+	if !env.isNested && update.RequiresNull() {
+		current.filledColumns = sliceset.Add(current.filledColumns, assigned.attribute.Name)
+	}
 }
 
 // isLibraryCall is isBuiltinCall, except that it also accepts an extension's functions. citext overloads replace, for example.
@@ -95,24 +100,39 @@ func (a *analyzer) findExemptions() map[statementTable]overwrite.Exemption {
 	hasNestedWriter := a.findNestedWriters()
 	exemptColumns := map[statementTable][]string{}
 	otherColumns := map[statementTable][]string{}
-	hasDelete := map[statementTable]bool{}
+	hasInsertOrDelete := map[statementTable]bool{}
 	for _, current := range a.writes {
+		for _, index := range current.target.site.listStatementIndexes() {
+			key := statementTable{index, current.target.table.RootOID}
+			hasInsertOrDelete[key] = hasInsertOrDelete[key] || current.operation != operationUpdate && !current.isMove
+		}
 		for _, table := range a.listWrittenTables(current) {
-			triggerColumns := a.listReassignedColumns(current, table)
+			triggerColumns := sliceset.Subtract(a.listReassignedColumns(current, table), current.filledColumns)
 			for _, index := range current.target.site.listStatementIndexes() {
 				key := statementTable{index, table.RootOID}
 				exemptColumns[key] = sliceset.Add(exemptColumns[key], current.exemptColumns...)
 				otherColumns[key] = sliceset.Add(otherColumns[key], slices.Concat(sliceset.Subtract(current.columns, current.exemptColumns), triggerColumns)...)
-				hasDelete[key] = hasDelete[key] || current.operation == operationDelete && !current.isMove
 			}
 		}
 	}
 	maps.DeleteFunc(exemptColumns, func(key statementTable, _ []string) bool { return hasNestedWriter[key.statementIndex] })
 	exemptions := map[statementTable]overwrite.Exemption{}
 	for key, names := range exemptColumns {
-		exemptions[key] = overwrite.Exemption{Columns: sliceset.Subtract(names, otherColumns[key]), CoversMoves: !hasDelete[key]}
+		exemptions[key] = overwrite.Exemption{Columns: sliceset.Subtract(names, otherColumns[key]), CoversMoves: !hasInsertOrDelete[key]}
 	}
 	return exemptions
+}
+
+// listAssignedColumns returns the share of an update or a delete in [overwrite.TableAnalysis.AssignedColumns] of table.
+func (a *analyzer) listAssignedColumns(current *write, table *tableDefinition) []string {
+	isUnmoved := func(candidate *write) bool { return !candidate.isMove }
+	switch {
+	case current.operation == operationDelete && isUnmoved(current) && slices.ContainsFunc(a.inserts[table.RootOID], isUnmoved):
+		return table.ListColumnNames()
+	case current.target.site.runsInStatement:
+		return current.assignedColumns
+	}
+	return nil
 }
 
 func (a *analyzer) describeOverwrites() overwrite.Analysis {
@@ -120,6 +140,7 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 	analysis.HasHiddenWrites = slices.ContainsFunc(a.sites, func(current *site) bool {
 		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)
 	})
+	analysis.HasAllAssignments = !slices.ContainsFunc(a.sites, func(current *site) bool { return current.hidesWrites && current.runsInStatement })
 	exemptions := a.findExemptions()
 	for _, current := range a.writes {
 		for _, table := range a.listWrittenTables(current) {
@@ -132,6 +153,7 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 			rootName := a.catalog.GetRoot(table.OID).QualifiedName
 			analysis.Tables[rootName] = overwrite.TableAnalysis{
 				ComparedColumns: sliceset.Add(analysis.Tables[rootName].ComparedColumns, names...), Exemptions: map[int]overwrite.Exemption{},
+				AssignedColumns: sliceset.Add(analysis.Tables[rootName].AssignedColumns, a.listAssignedColumns(current, table)...),
 			}
 		}
 	}

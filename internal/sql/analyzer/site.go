@@ -44,6 +44,8 @@ type site struct {
 	// isReadOnly is true for a function that is not volatile.
 	isReadOnly bool
 	isTrigger  bool
+	// condition is the callee for the WHEN clause of a trigger, or nil. PostgreSQL evaluates that clause outside the trigger.
+	condition *site
 	// These decide the site's [Timing]. usesStatementSnapshot is true for a trigger that can
 	// read in the snapshot of its statement, and so without the writes of other triggers.
 	isBeforeTrigger, isDeferrableTrigger, isReferentialAction, usesStatementSnapshot bool
@@ -53,6 +55,9 @@ type site struct {
 
 // markDepth sets runsInTrigger or runsInStatement for s and every site that s can invoke.
 func (s *site) markDepth(isInTrigger bool) {
+	if s.condition != nil {
+		s.condition.markDepth(isInTrigger)
+	}
 	isMarked := &s.runsInStatement
 	if isInTrigger = isInTrigger || s.isTrigger; isInTrigger {
 		isMarked = &s.runsInTrigger

@@ -70,9 +70,7 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments, conditions 
 		}
 		name := assigned.attribute.Name
 		update.columns = sliceset.Add(update.columns, name)
-		if a.isExemptAssignment(assigned, assignment, conditions, env) {
-			update.exemptColumns = sliceset.Add(update.exemptColumns, name)
-		}
+		a.recordExemption(update, assigned, assignment, conditions, env)
 		if len(assignment.Indirection) > 0 { // The rest of the value is kept.
 			assigned.mark()
 			a.readExpression(node, env)

@@ -148,6 +148,12 @@ func (a *analyzer) addTriggers(cause *write, env environment) {
 func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefinition, event operation, shared *sharedSite, env environment) {
 	body := a.getTriggerBody(trigger)
 	if body == nil {
+		for _, name := range []string{"old", "new"} {
+			rows := newOpenRelation()
+			rows.name = name
+			env.scope.relations = append(env.scope.relations, rows)
+		}
+		a.analyzeTriggerCondition(trigger, env)
 		shared.isReadOnly = slices.Contains(derivingTriggerFunctions, trigger.FunctionName)
 		env.markOpaque("the trigger function %s is not analyzed", trigger.FunctionName)
 		return
@@ -185,6 +191,19 @@ func (a *analyzer) analyzeTrigger(trigger *triggerDefinition, table *tableDefini
 		transition := node.GetTriggerTransition()
 		env.scope.commonTables[transition.Name] = openRows(transition.Name, !transition.IsNew)
 	}
-	a.readExpression(trigger.statement.WhenClause, env)
+	a.analyzeTriggerCondition(trigger, env)
 	a.analyzeProcedure(body, map[string]*pg.Node{}, env)
+}
+
+// analyzeTriggerCondition takes the environment of the trigger's body.
+func (a *analyzer) analyzeTriggerCondition(trigger *triggerDefinition, env environment) {
+	if trigger.statement.GetWhenClause() == nil {
+		return
+	}
+	condition := a.newSite()
+	condition.isShared = true
+	env.site.condition = condition
+	env.site.callees = append(env.site.callees, condition)
+	env.site = condition
+	a.readExpression(trigger.statement.WhenClause, env)
 }

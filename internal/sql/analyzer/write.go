@@ -32,9 +32,11 @@ type write struct {
 	callees []*site
 	// exemptColumns lists those of assignedColumns that pass the overwrite rule's test of syntax.
 	exemptColumns []string
+	// filledColumns lists those of them whose old value the condition requires to be NULL.
+	filledColumns []string
 	// isNested is false if the write is in the text of a top-level statement.
 	isNested bool
-	// isMove is true for the delete by which an update moves a row to another partition.
+	// isMove is true for the delete and the insert by which an update moves a row to another partition.
 	isMove bool
 	// replacedColumns lists the columns whose previous value is discarded. That
 	// excludes relative updates and timestamps.

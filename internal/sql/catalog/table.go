@@ -51,7 +51,7 @@ type Table struct {
 	// Key names the columns of the primary key, else of a unique index on NOT
 	// NULL columns. It is empty for a keyless table.
 	Key []string `json:"key"`
-	// UniqueKeys has the columns of each unique index without expressions. The primary key is the first.
+	// UniqueKeys has the columns of each valid unique index without expressions or a predicate. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`

@@ -220,12 +220,3 @@ func (o Observation) ListRenamedTables() []Object {
 func (o Observation) isIndispensable(object Object) bool {
 	return object.Kind == kindPrimaryKey || object.Kind == kindRelation && object.Definition != "v" || object.Kind == kindColumn && o.isTable(object.TableOID)
 }
-
-// ListAddedColumns returns the columns by which the statement has extended its table. A renamed column is not among them.
-func (o Observation) ListAddedColumns() []Object {
-	isOther := func(object Object) bool { return object.Kind != kindColumn || object.TableOID != o.TableOID }
-	if len(slices.DeleteFunc(slices.Clone(o.After), isOther)) == len(slices.DeleteFunc(slices.Clone(o.Before), isOther)) {
-		return nil
-	}
-	return slices.DeleteFunc(o.listAdded(), isOther)
-}

@@ -236,11 +236,13 @@ END $$;
 -- a rename or ATTACH PARTITION makes rows visible later than their xmin says. Each updates one of these catalog rows.
 CREATE OR REPLACE FUNCTION pgland.filter_unchanged_tables(leaves oid[], oldest_running_xid xid8) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  next_id xid8 := pg_snapshot_xmax(pg_current_snapshot());
 BEGIN
   RETURN ARRAY(SELECT t.oid FROM pg_class t WHERE t.oid = ANY (leaves) AND oldest_running_xid <= pg_current_xact_id() AND NOT EXISTS (
     SELECT FROM pg_class a JOIN pg_namespace n ON n.oid = a.relnamespace
     WHERE a.oid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(t.oid)))
-      AND least(age(a.xmin), age(n.xmin)) <= age(oldest_running_xid::xid)));
+      AND NOT (pgland.precedes_xid(a.xmin, oldest_running_xid, next_id) AND pgland.precedes_xid(n.xmin, oldest_running_xid, next_id))));
 END $$;
 
 -- Returns at least the first row_limit writes of each leaf table and operation, or 2,000 if there
@@ -259,6 +261,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enab
 SET work_mem = '256MB' AS $$
 DECLARE
   unchanged_leaves oid[];
+  next_id xid8 := pg_snapshot_xmax(pg_current_snapshot());
 BEGIN
   PERFORM pgland.require_secret(secret);
   IF oldest_running_xid IS NOT NULL AND cardinality(compared_leaves) > 0 THEN
@@ -279,7 +282,7 @@ BEGIN
              AND (c.old_tid IS NULL OR (c.leaf_oid, c.old_tid) NOT IN (SELECT leaf_oid, new_tid FROM captured WHERE new_tid IS NOT NULL)),
            c.is_needed,
            -- A frozen version from an earlier epoch can look recent, but no recent one can look old.
-           coalesce(age(whole.old_xmin) > age(oldest_running_xid::xid) AND c.leaf_oid = ANY (unchanged_leaves), false),
+           CASE WHEN whole.old_xmin IS NOT NULL AND c.leaf_oid = ANY (unchanged_leaves) THEN pgland.precedes_xid(whole.old_xmin, oldest_running_xid, next_id) ELSE false END,
            c.old_tid IS NULL AND c.new_tid IS NULL, c.capture_number
     FROM (SELECT *,
                  CASE WHEN leaf_oid = ANY (allowed_leaves) THEN false

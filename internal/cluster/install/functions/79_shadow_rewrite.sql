@@ -65,7 +65,7 @@ BEGIN
     WITH outdated AS MATERIALIZED (
       SELECT chunk.index, k AS key, EXISTS (SELECT FROM %1$s t WHERE %2$s FOR NO KEY UPDATE SKIP LOCKED) AS is_locked
       FROM unnest(%4$L::json[]) WITH ORDINALITY chunk (keys, index), json_to_recordset(chunk.keys) k (%3$s),
-        LATERAL (SELECT FROM %1$s t WHERE %2$s AND age(t.xmin) > age(%5$L::xid8::xid) LIMIT 1) version)
+        LATERAL (SELECT FROM %1$s t WHERE %2$s AND pgland.precedes_xid(t.xmin, %5$L, pg_snapshot_xmax(pg_current_snapshot())) LIMIT 1) version)
     SELECT json_build_object('keys', coalesce(json_agg(key) FILTER (WHERE is_locked), '[]'),
                              'skipped', coalesce(array_agg(DISTINCT index) FILTER (WHERE NOT is_locked), '{}')::text) FROM outdated$sql$,
     target, key.condition, key.definitions, chunks, first_id));

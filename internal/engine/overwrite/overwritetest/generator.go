@@ -45,6 +45,7 @@ var proposalAssignments = []assignment{
 	{"settings", `i.settings - 'theme'`, "true", false},
 	{"settings", `'{"plan": "basic"}'`, "i.settings ->> 'plan' = 'trial'", false},
 	{"due_at", "now()", "true", false},
+	{"updated_at", "now()", "true", false},
 	{"due_at", "'2001-01-01 00:00Z'", "true", false},
 	{"due_at", "i.due_at + interval '400 days'", "true", true},
 }
@@ -54,6 +55,7 @@ var customerAssignments = []string{
 	"status = 'frozen'", "status = 'closed'", "status = 'open'", "status = NULL", "tier = 1", "tier = 1",
 	`settings = settings || '{"theme": "dark"}'`, `settings = settings || '{"plan": "pro"}'`, `settings = settings - 'plan'`,
 	`settings = jsonb_set(settings, '{limits,monthly}', '7')`, "settings = NULL", "due_at = '2010-01-01 00:00Z'", "due_at = '2999-01-01 00:00Z'",
+	"due_at = NULL", "price = NULL", "updated_at = '2010-01-01 00:00Z'", `settings = settings #- '{limits,daily}'`,
 }
 
 // statementForm is one way to express an update.
@@ -98,7 +100,9 @@ type scenario struct {
 	table         string
 	statements    []statement
 	allowedColumn string
-	customerSQL   string
+	// emptyColumn is NULL in every initial row.
+	emptyColumn string
+	customerSQL string
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -110,7 +114,7 @@ func drawScenario(random *rand.Rand, plan Plan) scenario {
 	if !plan.NeedsKey {
 		tables = append(tables, "keyless_items")
 	}
-	drawn := scenario{table: drawElement(random, tables...)}
+	drawn := scenario{table: drawElement(random, tables...), emptyColumn: drawElement(random, "updated_at", "updated_at", "updated_at", "status", "due_at", "settings")}
 	if random.IntN(8) == 0 {
 		drawn.allowedColumn = drawElement(random, "*", "balance", "status", "settings")
 	}
@@ -136,17 +140,21 @@ func (s *scenario) addStatement(assigned assignment, form statementForm, rows st
 
 // drawCustomerWrite returns a statement. If that is an update of table, its column starts with columnPrefix.
 func drawCustomerWrite(random *rand.Rand, table, columnPrefix string) string {
-	switch random.IntN(8) {
+	switch random.IntN(9) {
 	case 0:
 		return `UPDATE item_rates SET rate = rate + 5`
 	case 1:
 		values := drawElement(random, `100, 10, 'open', '{"plan": "trial"}'`, `NULL, NULL, NULL, NULL`, `7, 3, 'frozen', '{}'`)
 		return fmt.Sprintf(`INSERT INTO %s SELECT %d, 1, %s WHERE %[2]d NOT IN (SELECT id FROM %[1]s)`, table, 5+random.IntN(2), values)
+	case 2:
+		return fmt.Sprintf(`DELETE FROM %s WHERE id = %d`, table, 1+random.IntN(4))
 	}
+	// The further assignment changes the key, or makes the row match a condition on its tier.
+	prefix := drawElement(random, "", "", "", "id = 8, ", "tier = 1, ")
 	for {
 		assigned := drawElement(random, customerAssignments...)
-		if strings.HasPrefix(assigned, columnPrefix) {
-			return fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d`, table, assigned, 1+random.IntN(4))
+		if strings.HasPrefix(assigned, columnPrefix) && !strings.HasPrefix(prefix, assigned) {
+			return fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d AND (%t OR 8 NOT IN (SELECT id FROM %[1]s))`, table, prefix+assigned, 1+random.IntN(4), !strings.HasPrefix(prefix, "id"))
 		}
 	}
 }
@@ -154,7 +162,8 @@ func drawCustomerWrite(random *rand.Rand, table, columnPrefix string) string {
 func (s *scenario) formatReset() string {
 	return fmt.Sprintf(`UPDATE item_rates SET rate = 5; DELETE FROM %s;
 		INSERT INTO %[1]s SELECT id, id %% 2, 100 + 10 * (id / 4), 10, CASE WHEN id <> 3 THEN 'open' END,
-		  '{"plan": "trial", "theme": "light", "limits": {"daily": 1}}', '2000-01-01 00:00Z' FROM generate_series(1, 4) id`, s.table)
+		  '{"plan": "trial", "theme": "light", "limits": {"daily": 1}}', '2000-01-01 00:00Z' FROM generate_series(1, 4) id;
+		UPDATE %[1]s SET %[2]s = NULL WHERE %[2]s IS NOT NULL`, s.table, s.emptyColumn)
 }
 
 func (s *scenario) formatSource() string {

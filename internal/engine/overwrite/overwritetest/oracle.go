@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,22 +79,62 @@ func (s *scenario) isKept(written cell, rehearsal, landing history) bool {
 	}
 	before := written.getValue(landing.getFirst())
 	after := written.getValue(landing.getLast())
-	if reflect.DeepEqual(before, after) || before == nil && !written.isRehearsed || s.hasConsent(written, landing) {
+	if reflect.DeepEqual(before, after) || s.hasConsent(written, landing) {
+		return true
+	}
+	var seenValues []any
+	for _, seen := range rehearsal.getFirst() {
+		seenValues = append(seenValues, seen.Cells[written.name])
+	}
+	if !written.isRehearsed && addsOnlyUnseenValues(seenValues, before, after) {
 		return true
 	}
 	switch written.name {
 	case "balance", "price":
-		return hasRehearsedAmount(written, rehearsal, getAmount(before, after))
+		return hasRehearsedAmount(written, rehearsal, getAmount(before, after)) && (written.isRehearsed || !isRehearsedConstant(written.name, rehearsal, after))
 	case "settings":
-		var seen any = map[string]any{}
-		if written.isRehearsed {
-			seen = written.getValue(rehearsal.getFirst())
-		}
-		return keepsChangedKeys(seen, before, after)
-	case "due_at", "updated_at":
+		return written.isRehearsed && keepsChangedKeys(written.getValue(rehearsal.getFirst()), before, after)
+	case "updated_at":
 		return parseTime(after).Equal(landing.now) && !parseTime(before).After(landing.now)
 	}
 	return false
+}
+
+// addsOnlyUnseenValues reports whether after differs from before only by values or JSON keys that are absent
+// from before and from each of seenValues. No customer can then have cleared one that the rehearsal saw.
+func addsOnlyUnseenValues(seenValues []any, before, after any) bool {
+	if before == nil {
+		return !slices.ContainsFunc(seenValues, func(seen any) bool { return seen != nil })
+	}
+	oldObject, isOldObject := before.(map[string]any)
+	newObject, isNewObject := after.(map[string]any)
+	if !isOldObject || !isNewObject {
+		return false
+	}
+	for _, object := range []map[string]any{oldObject, newObject} {
+		for key := range object {
+			var seenFields []any
+			for _, seen := range seenValues {
+				seenObject, _ := seen.(map[string]any)
+				seenFields = append(seenFields, seenObject[key])
+			}
+			if !reflect.DeepEqual(oldObject[key], newObject[key]) && !addsOnlyUnseenValues(seenFields, oldObject[key], newObject[key]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isRehearsedConstant reports whether the rehearsal gave value to each row in which it changed the column with this name.
+func isRehearsedConstant(name string, rehearsal history, value any) bool {
+	for id, result := range rehearsal.getLast() {
+		seen, existed := rehearsal.getFirst()[id]
+		if existed && result.Cells[name] != seen.Cells[name] && result.Cells[name] != value {
+			return false
+		}
+	}
+	return true
 }
 
 // hasConsent reports whether each statement that changed the cell says how to treat its value.
