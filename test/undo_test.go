@@ -83,7 +83,7 @@ func TestUndoNeedsNoEditBesideTimesCountersAndADeclaredAuditTable(t *testing.T) 
 		CREATE TABLE posts (id int PRIMARY KEY, comment_count int DEFAULT 0, commented_at timestamptz); INSERT INTO posts VALUES (1);
 		CREATE TABLE comments (id int PRIMARY KEY, post_id int REFERENCES posts); CREATE TABLE history (operation text);
 		CREATE FUNCTION count_comments() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		  UPDATE posts SET comment_count = comment_count - 1 WHERE id = OLD.post_id;
+		  UPDATE posts SET comment_count = comment_count - 1, commented_at = now() WHERE id = OLD.post_id;
 		  UPDATE posts SET comment_count = comment_count + 1, commented_at = now() WHERE id = NEW.post_id;
 		  INSERT INTO history VALUES (TG_OP);
 		  RETURN NULL;

@@ -19,6 +19,8 @@ const (
 	referenceCheckName  = "unreferenced_since_landing"
 )
 
+const unreadableProblem = "'has rows from triggers that the role cannot read'"
+
 // ending holds the SQL that follows the steps.
 type ending struct {
 	// corrections are the statements that revert what the undo's own triggers did to restored values.
@@ -53,21 +55,26 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change, steps []ste
 	for _, t := range orderCorrections(tables) {
 		tableChanges := changesByTable[t]
 		if !t.isReadable() {
-			e.addQueries(proposal.TriggerCheckName, t.formatFailingRow("NULL", "NULL", "'has rows from triggers that the role cannot read'"))
+			e.addQueries(proposal.TriggerCheckName, t.formatFailingRow("NULL", "NULL", unreadableProblem))
 			continue
 		}
+		t.setProbedColumns(tableChanges, len(t.listReattachedRows(changesByTable)) > 0)
 		e.addQueries(columnCheckName, t.formatSignatureQuery())
 		e.addQueries(conversionCheckName, t.formatConversionQuery(tableChanges))
 		e.addQueries(proposal.TriggerCheckName, t.listSharedColumnQueries(tableChanges)...)
 		if len(t.Key) == 0 {
 			e.addQueries(valueCheckName, f.buildKeylessValueQuery(t, tableChanges))
-			e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
+			if !t.isAuditTable {
+				e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
+			}
 		} else {
 			rows := f.writeChangeTable(t, tableChanges)
 			e.addQueries(valueCheckName, rows.formatValueQuery(f.landingClock), rows.formatReusedKeyQuery(), f.buildReattachedRowQuery(t, changesByTable))
-			e.addQueries(proposal.TriggerCheckName, rows.formatCancellationQuery(f.landingClock))
+			if !t.isAuditTable {
+				e.addQueries(proposal.TriggerCheckName, rows.formatCancellationQuery(f.landingClock))
+			}
 			if hasTriggers(tables) {
-				e.corrections = append(e.corrections, rows.formatCorrection())
+				e.corrections = append(e.corrections, rows.listCorrections()...)
 			}
 		}
 		e.addQueries(valueCheckName, f.buildAddedColumnQuery(t, tableChanges))
@@ -75,7 +82,7 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change, steps []ste
 			if key.hasDeleteAction() && len(filterOperation(tableChanges, model.OperationDelete)) > 0 {
 				e.addQueries(referenceCheckName, f.buildReferenceQuery(key, changesByTable[key.child]))
 			}
-			if key.hasDeleteAction() && slices.ContainsFunc(steps, func(current step) bool { return current.group == group{t, model.OperationDelete} }) {
+			if key.hasDeleteAction() && slices.ContainsFunc(steps, func(current step) bool { return current.group == group{table: t, operation: model.OperationDelete} }) {
 				e.addQueries(referenceCheckName, f.buildLostChildQuery(key, changesByTable[key.child]))
 			}
 		}

@@ -18,7 +18,8 @@ SELECT pgland.escape_text(json_build_object(
       SELECT json_object_agg(attname, typoutput::text) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attnum > 0))
     FROM pg_class c WHERE oid = ANY ($1::oid[])),
   'triggers', (
-    SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'is_before_row', tgtype & 3 = 3, 'is_deferrable', tgdeferrable))
+    SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'is_before_row', tgtype & 3 = 3, 'is_on_update', tgtype & 16 = 16,
+      'has_column_list', cardinality(tgattr::int2[]) > 0, 'is_deferrable', tgdeferrable))
     FROM pg_trigger WHERE NOT tgisinternal AND NOT starts_with(tgname, 'pgland_') AND tgrelid = ANY ($1::oid[])),
   'function_definitions', (
     SELECT json_object_agg(proname, definitions) FROM (

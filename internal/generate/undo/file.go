@@ -49,13 +49,15 @@ func (f *fileWriter) writeHeader(landing Landing, notes []string) {
 	f.WriteString("-- A column old_X has the value before the landing, and new_X the value after it. changed_X is true if the proposal itself changed it.\n")
 }
 
-// writeTargets lists the only tables that the undo may write, and accepts the writes of triggers to auditTables.
-func (f *fileWriter) writeTargets(tables, auditTables []*table) {
+// writeTargets lists the only tables that the undo may write.
+func (f *fileWriter) writeTargets(tables []*table, auditTables []auditTable) {
+	for _, t := range auditTables {
+		if !slices.Contains(tables, t.table) {
+			tables = append(slices.Clip(tables), t.table)
+		}
+	}
 	for _, t := range tables {
 		fmt.Fprintf(f, "-- pgland:target %s\n", t.formatDirectiveName())
-	}
-	for _, t := range auditTables {
-		fmt.Fprintf(f, "%s%s\n", acceptPrefix, t.formatDirectiveName())
 	}
 }
 
@@ -116,13 +118,14 @@ func (t *table) listDataColumns(prefix string, columns []string) (dataColumns []
 
 // formatColumns formats each of columns and joins the results. In format, {column} is
 // its name, {name} is that as a literal, and {new}, {old}, {key} and {changed} are its counterparts in the data table u.
+// {table} is the name of t as a literal.
 func (t *table) formatColumns(columns []string, separator, format string) string {
 	parts := make([]string, len(columns))
 	for index, column := range columns {
 		parts[index] = strings.NewReplacer(
 			"{column}", quoteName(column), "{name}", syntax.QuoteLiteral(column), "{label}", syntax.QuoteLiteral(column+"="), "{new}", "u."+t.formatDataName(prefixLanded, column),
 			"{old}", "u."+t.formatDataName(prefixOriginal, column), "{changed}", "u."+t.formatDataName(prefixChanged, column),
-			"{key}", "u."+t.formatDataName(prefixKey, column),
+			"{key}", "u."+t.formatDataName(prefixKey, column), "{table}", syntax.QuoteLiteral(t.QualifiedName),
 		).Replace(format)
 	}
 	return strings.Join(parts, separator)

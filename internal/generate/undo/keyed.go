@@ -38,10 +38,11 @@ func (f *fileWriter) writeChangeTable(t *table, changes []*change) changeTable {
 	})
 	rows.ownColumns = t.listOwnColumns(changes)
 	rows.name = f.writeDataTable(t, rows.listAllDataColumns(), filterChanges(changes, func(c *change) bool { return !c.isOwnDelete() }))
+	t.changeTableName = rows.name
 	// The undo's INSERT has a data table with the deleted rows, which the file should not repeat.
 	deletes := filterChanges(changes, (*change).isOwnDelete)
 	if len(deletes) > 0 {
-		columns := group{t, model.OperationInsert}.listDataColumns(deletes)
+		columns := group{table: t, operation: model.OperationInsert}.listDataColumns(deletes)
 		source := f.writeDataTable(t, columns, deletes)
 		names := []string{"operation"}
 		for _, column := range slices.Concat(columns, t.listDataColumns(prefixChanged, rows.ownColumns)) {
@@ -151,18 +152,15 @@ func (r changeTable) formatValueQuery(landingClock clockRange) string {
 		before := formatLiteral("b.{column}")
 		landed := formatLiteral("{new}")
 		isChanged := before + " <> " + landed
-		if r.isTime(column) {
+		if slices.Contains(r.probedColumns, column) {
 			// A modification time is exempt: the landing, the later write and the undo's trigger have each left their clock in it.
-			isChanged += fmt.Sprintf("\n    AND (a.{column} IS DISTINCT FROM {old} AND %s\n    AND %s\n    AND %s) IS NOT TRUE", r.formatClockTest(column, "{new}", landingClock),
-				r.formatClockTest(column, "b.{column}", clockRange{start: landingClock.start, end: undoClock.end}), r.formatClockTest(column, "a.{column}", undoClock))
+			isChanged += fmt.Sprintf("\n    AND (%s\n    AND %s\n    AND %s) IS NOT TRUE", r.formatModificationTimeTest(column),
+				r.formatLandedClockTest(column, landingClock), r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()))
 		}
 		cells = append(cells, r.formatColumns([]string{column}, "", "({name}, CASE WHEN {changed} AND NOT ")+isAbsent+r.formatColumns([]string{column}, "",
 			fmt.Sprintf(" AND %s\n    THEN concat('is ', %s, ', but the landing left ', %s) END)", isChanged, before, landed)))
 	}
 	source := fmt.Sprintf("%s u LEFT JOIN %s b ON %s", r.name, r.formatImages(proposal.OldImageSchema), r.formatColumns(r.Key, " AND ", "b.{column} = {new}"))
-	if slices.ContainsFunc(columns, r.isTime) {
-		source += fmt.Sprintf("\n  LEFT JOIN %s a ON %s", r.formatImages(proposal.NewImageSchema), r.formatColumns(r.Key, " AND ", "a.{column} = {old}"))
-	}
 	return r.formatProblems("{new}", source, formatValues(cells))
 }
 
@@ -201,13 +199,41 @@ func (r changeTable) formatCancellationQuery(landingClock clockRange) string {
 		joinNonEmpty("\n  UNION ALL ", rowQuery, r.formatChangedColumnQuery(landingClock), r.formatOtherColumnQuery()))
 }
 
-// formatUndoChange returns a format for formatColumns with the name of column, its values in b and a, and whether the latter is the undo's time.
-func (r changeTable) formatUndoChange(column string) string {
-	isCurrentTime := "false"
-	if r.isTime(column) {
-		isCurrentTime = r.formatClockTest(column, "a.{column}", undoClock)
+// formatLandedClockTest is true if the landing left its clock in column, or inserted the row again with any time.
+func (r changeTable) formatLandedClockTest(column string, landingClock clockRange) string {
+	test := r.formatClockTest(column, "{new}", landingClock)
+	if r.hasReplacedRows() {
+		return "(u.is_replaced OR " + test + ")"
 	}
-	return strings.Join([]string{"{name}", formatLiteral("b.{column}"), formatLiteral("a.{column}"), isCurrentTime}, ", ")
+	return test
+}
+
+// formatUndoChange returns a format for formatColumns with the name of column, its values in b and a, and isExempt.
+func formatUndoChange(isExempt string) string {
+	return strings.Join([]string{"{name}", formatLiteral("b.{column}"), formatLiteral("a.{column}"), isExempt}, ", ")
+}
+
+// formatNewTimeTest is true if column is a modification time that has the undo's time.
+func (r changeTable) formatNewTimeTest(column string) string {
+	if !slices.Contains(r.probedColumns, column) {
+		return "false"
+	}
+	return r.formatModificationTimeTest(column) + " AND " + r.formatClockTest(column, "a.{column}", undoClock)
+}
+
+// formatTimeExemption is true if the time in column, which is one of changedColumns, need not be the original one.
+func (r changeTable) formatTimeExemption(column string, landingClock clockRange) string {
+	isFromTrigger := r.formatClockTest(column, "{new}", landingClock)
+	if slices.Contains(r.ownColumns, column) {
+		isFromTrigger += " AND NOT {changed}"
+	}
+	test := fmt.Sprintf("%s\n      AND %s\n      AND %s AND a.{column} <> b.{column}", isFromTrigger,
+		r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()), r.formatClockTest(column, "a.{column}", undoClock))
+	if !slices.Contains(r.probedColumns, column) {
+		return test
+	}
+	return fmt.Sprintf("%s\n      OR %s AND NOT s.has_before AND %s\n      OR %s\n      AND (u.operation = 'delete' OR a.{column} IS DISTINCT FROM b.{column} AND %s)",
+		test, isFromTrigger, r.formatModificationTimeTest(column), r.formatNewTimeTest(column), r.formatLandedClockTest(column, landingClock))
 }
 
 // formatChangedColumnQuery returns the problems of one row in changedColumns.
@@ -216,26 +242,28 @@ func (r changeTable) formatChangedColumnQuery(landingClock clockRange) string {
 	for _, column := range r.changedColumns {
 		// With NULL, the value must be the original one, and the undo must not have replaced a later write.
 		cancels := "NULL::boolean"
+		isExempt := "false"
 		if r.isTime(column) {
-			cancels = "nullif(" + r.formatClockTest(column, "{new}", landingClock) + " AND b.{column} IS NOT DISTINCT FROM a.{column}, false)"
+			isExempt = r.formatTimeExemption(column, landingClock)
 		} else if r.isNumber(column) {
-			cancels = fmt.Sprintf("%s - %s = %s - %s", formatNumber("{new}"), formatNumber("{old}"), formatNumber("b.{column}"), formatNumber("a.{column}"))
+			cancels = fmt.Sprintf("%s - %s\n      = %s - %s", r.formatFiniteNumber(column, "{new}"), r.formatFiniteNumber(column, "{old}"),
+				r.formatFiniteNumber(column, "b.{column}"), r.formatFiniteNumber(column, "a.{column}"))
 		}
-		format := fmt.Sprintf("(%s, %s, %s, %s)", r.formatUndoChange(column), formatLiteral("{old}"), formatLiteral("{new}"), cancels)
+		format := fmt.Sprintf("(%s, %s, %s, %s)", formatUndoChange(isExempt), formatLiteral("{old}"), formatLiteral("{new}"), cancels)
 		rows = append(rows, r.formatColumns([]string{column}, "", format))
 	}
 	if rows == nil {
 		return ""
 	}
 	return `SELECT name, CASE
-    WHEN is_current_time THEN NULL
+    WHEN is_exempt THEN NULL
     WHEN u.operation IN ('delete', 'trigger delete') AND s.has_after AND original <> after THEN concat('was ', original, ', and is reinserted as ', after)
     WHEN (s.has_before AND s.has_after OR u.operation = 'update' AND NOT s.has_before) IS NOT TRUE THEN NULL
     WHEN coalesce(cancels, s.has_before AND original <> landed AND original = after AND before IN (landed, after)) THEN NULL
     WHEN original <> landed THEN concat('changed from ', original, ' to ', landed, ' in the landing, and ',
       CASE WHEN before = after THEN 'does not change' ELSE concat('from ', before, ' to ', after) END, ' in the undo')
     WHEN before <> after THEN ` + undoOnlyProblem + ` END
-  FROM (` + formatValues(rows) + `) v (name, before, after, is_current_time, original, landed, cancels)`
+  FROM (` + formatValues(rows) + `) v (name, before, after, is_exempt, original, landed, cancels)`
 }
 
 const undoOnlyProblem = "concat('changes from ', before, ' to ', after, ' in the undo only')"
@@ -245,22 +273,26 @@ func (r changeTable) formatOtherColumnQuery() string {
 	columns := mergeColumns(r.changedColumns, r.listUngeneratedColumns())[len(r.changedColumns):]
 	var rows []string
 	for _, column := range columns {
-		rows = append(rows, r.formatColumns([]string{column}, "", "("+r.formatUndoChange(column)+")"))
+		isExempt := "false"
+		if !slices.Contains(r.storedColumns, column) { // The column was added after the landing.
+			isExempt = r.formatNewTimeTest(column)
+		}
+		rows = append(rows, r.formatColumns([]string{column}, "", "("+formatUndoChange(isExempt)+")"))
 	}
 	if rows == nil {
 		return ""
 	}
-	return fmt.Sprintf("SELECT name, %s\n  FROM (%s) v (name, before, after, is_current_time)\n"+
-		"  WHERE s.has_before AND s.has_after AND %s <> %s AND before <> after AND is_current_time IS NOT TRUE",
+	return fmt.Sprintf("SELECT name, %s\n  FROM (%s) v (name, before, after, is_exempt)\n"+
+		"  WHERE s.has_before AND s.has_after AND %s <> %s AND before <> after AND is_exempt IS NOT TRUE",
 		undoOnlyProblem, formatValues(rows), r.formatRowText(columns, "b.{column}"), r.formatRowText(columns, "a.{column}"))
 }
 
-// formatCorrection returns the statement that sets the proposal's own values again where triggers have changed them, or "".
+// listCorrections returns the statements that set the proposal's own values again where triggers have changed them.
 // For example, a reinserted parent has its original count, and triggers then count its reinserted children again.
 //
 // A row that the proposal only updated keeps what the undo's triggers write, as in plain SQL, and the cancellation check
 // compares that. The exception is a shared column, which needs an accept directive in any case.
-func (r changeTable) formatCorrection() string {
+func (r changeTable) listCorrections() (statements []string) {
 	var sharedColumns []string
 	for _, c := range r.changes {
 		sharedColumns = mergeColumns(sharedColumns, c.sharedColumns)
@@ -270,8 +302,19 @@ func (r changeTable) formatCorrection() string {
 		return !slices.Contains(r.Key, column) && !r.isIdentityColumn(column)
 	})
 	if len(columns) == 0 {
-		return ""
+		return nil
 	}
+	if !r.hasColumnTriggers() {
+		return []string{r.formatCorrection(columns, sharedColumns)}
+	}
+	// The times are last, because the correction of another column can set them.
+	for _, column := range mergeColumns(filterColumns(columns, func(column string) bool { return !r.isTime(column) }), columns) {
+		statements = append(statements, r.formatCorrection([]string{column}, sharedColumns))
+	}
+	return statements
+}
+
+func (r changeTable) formatCorrection(columns, sharedColumns []string) string {
 	isReinserted := "u.operation = 'delete'"
 	if r.hasReplacedRows() {
 		isReinserted = "(u.operation = 'delete' OR u.is_replaced)"
@@ -284,9 +327,9 @@ func (r changeTable) formatCorrection() string {
 			isCompared += " AND " + isReinserted
 		}
 		assignments = append(assignments, r.formatColumns([]string{column}, "", "{column} = CASE WHEN "+isCompared+" THEN {old} ELSE t.{column} END"))
-		if r.isTime(column) {
+		if slices.Contains(r.probedColumns, column) {
 			// The trigger that has replaced the time in one update would replace it in the next too.
-			isCompared += " AND (u.operation = 'update' AND " + r.formatClockTest(column, "t.{column}", undoClock) + ") IS NOT TRUE"
+			isCompared += " AND (u.operation = 'update' AND " + r.formatModificationTimeTest(column) + ") IS NOT TRUE"
 		}
 		conditions = append(conditions, r.formatColumns([]string{column}, "", isCompared+" AND "+formatLiteral("t.{column}")+" <> "+formatLiteral("{old}")))
 	}

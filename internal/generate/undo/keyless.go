@@ -4,6 +4,7 @@ package undo
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,30 +43,24 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 		{t.formatImages(proposal.OldImageSchema) + " t", "t.{column}", -1},
 		{t.formatImages(proposal.NewImageSchema) + " t", "t.{column}", 1},
 	}
-	writeRows := func(prefix string, isIncluded func(*change) bool) string {
-		return f.writeDataTable(t, t.listDataColumns(prefix, t.storedColumns), filterChanges(changes, isIncluded)) + " u"
-	}
-	landingSets := []rowSet{
-		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1},
-		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1},
-	}
+	landingSets := f.writeLandingSets(t, t.storedColumns, changes)
 	updates := filterOperation(changes, model.OperationUpdate)
-	isUpdatedByTriggers := func(column string) bool {
-		return slices.ContainsFunc(updates, func(c *change) bool { return slices.Contains(c.triggerColumns, column) })
-	}
-	summed := filterColumns(t.storedColumns, func(column string) bool { return t.isNumber(column) && isUpdatedByTriggers(column) })
-	// hasClockValue has, for each time column, the condition under which it is not compared.
-	hasClockValue := map[string]string{}
+	summed := filterColumns(t.storedColumns, func(column string) bool {
+		return t.isNumber(column) && slices.ContainsFunc(updates, func(c *change) bool { return slices.Contains(c.triggerColumns, column) })
+	})
+	// masks has, for a time column, the condition under which it is not compared.
+	masks := t.listModificationTimeTests()
 	for _, column := range filterColumns(t.storedColumns, t.isTime) {
-		formatSearch := func(rows rowSet, clock clockRange) string {
-			return "EXISTS (SELECT FROM " + rows.source + " WHERE " + t.formatColumns([]string{column}, "", t.formatClockTest(column, rows.valueFormat, clock)) + ")"
+		if slices.ContainsFunc(updates, func(c *change) bool { return !c.changesColumn(column) }) {
+			delete(masks, column) // An update of the landing has kept the time.
 		}
-		hasClockValue[column] = formatSearch(undoSets[1], undoClock)
-		if isUpdatedByTriggers(column) {
-			hasClockValue[column] += " OR " + formatSearch(landingSets[1], f.landingClock)
+		if len(changes) > 0 && !slices.ContainsFunc(changes, func(c *change) bool {
+			return c.getOperation() != model.OperationUpdate || !slices.Contains(c.triggerColumns, column)
+		}) {
+			masks[column] = joinNonEmpty(" OR ", masks[column], f.formatKeylessClockTest(t, column, undoSets, landingSets[1]))
 		}
 	}
-	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed, hasClockValue)
+	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed, masks)
 	if !t.hasAddedColumns() {
 		return query
 	}
@@ -78,26 +73,45 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 	for index := range undoSets {
 		undoSets[index].source += " WHERE " + strings.Join(conditions, " AND ")
 	}
-	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil, hasClockValue)
+	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil, t.listModificationTimeTests())
+}
+
+// writeLandingSets writes the columns of the row versions that changes replaced, and of those that they created.
+func (f *fileWriter) writeLandingSets(t *table, columns []string, changes []*change) []rowSet {
+	writeRows := func(prefix string, isIncluded func(*change) bool) string {
+		return f.writeDataTable(t, t.listDataColumns(prefix, columns), filterChanges(changes, isIncluded)) + " u"
+	}
+	return []rowSet{
+		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1},
+		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1},
+	}
+}
+
+// formatKeylessClockTest is true if the undo has written as many rows as the landing, and each has got a new time in column from both.
+func (f *fileWriter) formatKeylessClockTest(t *table, column string, undoSets []rowSet, landed rowSet) string {
+	formatValue := func(rows rowSet) string { return t.formatColumns([]string{column}, "", rows.valueFormat) }
+	formatCount := func(rows rowSet, clock clockRange) string {
+		return fmt.Sprintf("(SELECT count(*) FROM %s HAVING bool_and(%s IS TRUE))", rows.source, "("+t.formatClockTest(column, formatValue(rows), clock)+")")
+	}
+	return fmt.Sprintf("%s = ALL (ARRAY[%s, %s])\n    AND NOT EXISTS (SELECT %s FROM %s INTERSECT SELECT %[4]s FROM %[6]s)",
+		formatCount(landed, f.landingClock), formatCount(undoSets[0], f.landingClock.extendToUndo()), formatCount(undoSets[1], undoClock),
+		formatValue(undoSets[0]), undoSets[0].source, undoSets[1].source)
 }
 
 // formatMultisetQuery groups the rows of sets by those of columns that are not summed. It returns the groups whose weights or weighted sums are not 0.
-func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string, hasClockValue map[string]string) string {
+func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string, masks map[string]string) string {
 	var terms []string
 	for _, rows := range sets {
-		var values []string
-		for _, column := range columns {
-			value := t.formatColumns([]string{column}, "", rows.valueFormat)
-			switch {
-			case slices.Contains(summed, column):
-			case hasClockValue[column] != "":
-				values = append(values, fmt.Sprintf("CASE WHEN NOT (%s) THEN %s END", hasClockValue[column], value))
-			default:
-				values = append(values, value)
-			}
+		setMasks := maps.Clone(masks)
+		var numbers []string
+		for _, column := range summed {
+			numbers = append(numbers, t.formatColumns([]string{column}, "", t.formatFiniteNumber(column, rows.valueFormat)))
+			setMasks[column] = numbers[len(numbers)-1] + " IS NOT NULL"
 		}
-		terms = append(terms, fmt.Sprintf("SELECT %s AS whole_row, ROW(%s)::text AS content, %d AS weight, ARRAY[%s]::numeric[] AS numbers FROM %s",
-			t.formatRowText(columns, rows.valueFormat), strings.Join(values, ", "), rows.weight, t.formatColumns(summed, ", ", formatNumber(rows.valueFormat)), rows.source))
+		// A summed number is NULL in the masked row, so the content also tells it from a NULL.
+		content := t.formatMaskedRow(columns, rows.valueFormat, setMasks) + " || " + t.formatRowText(summed, rows.valueFormat+" IS NULL")
+		terms = append(terms, fmt.Sprintf("SELECT %s AS whole_row, %s AS content, %d AS weight, ARRAY[%s]::numeric[] AS numbers FROM %s",
+			t.formatRowText(columns, rows.valueFormat), content, rows.weight, strings.Join(numbers, ", "), rows.source))
 	}
 	conditions := []string{"sum(weight) <> 0"}
 	for index := range summed {

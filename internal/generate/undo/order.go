@@ -16,6 +16,9 @@ var operationOrder = []model.Operation{model.OperationDelete, model.OperationUpd
 type group struct {
 	table     *table
 	operation model.Operation
+	// assignedColumns identifies the columns of an update if the table has a trigger with UPDATE OF, which
+	// distinguishes an assignment of a column's own value from none. Otherwise it is empty.
+	assignedColumns string
 }
 
 // step is one statement.
@@ -43,7 +46,13 @@ type node struct {
 	isScheduled bool
 }
 
-func (n *node) getGroup() group { return group{n.table, n.getOperation()} }
+func (n *node) getGroup() group {
+	result := group{table: n.table, operation: n.getOperation()}
+	if result.operation == model.OperationUpdate && n.table.hasColumnTriggers() {
+		result.assignedColumns = n.table.formatColumns(slices.Sorted(slices.Values(n.columns)), ", ", "{column}")
+	}
+	return result
+}
 
 func addEdge(first, second *node) {
 	if first != nil && second != nil && first != second {
@@ -199,5 +208,6 @@ func compareGroups(a, b group) int {
 	return cmp.Or(
 		a.getRank()-b.getRank(),
 		slices.Index(operationOrder, a.operation)-slices.Index(operationOrder, b.operation),
-		cmp.Compare(a.table.QualifiedName, b.table.QualifiedName))
+		cmp.Compare(a.table.QualifiedName, b.table.QualifiedName),
+		cmp.Compare(a.assignedColumns, b.assignedColumns))
 }

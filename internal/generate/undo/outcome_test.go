@@ -33,6 +33,7 @@ type undoCase struct {
 	query, expected string
 	// acceptLines, unless it is empty, are the directives that a first refusal must print. The undo then runs with them.
 	acceptLines string
+	auditTables []string
 }
 
 func runUndoCases(t *testing.T, cases map[string]undoCase) {
@@ -40,6 +41,7 @@ func runUndoCases(t *testing.T, cases map[string]undoCase) {
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, test.schema)
+			f.auditTables = test.auditTables
 			writes, _, refusal := f.commit(t, test.change)
 			require.NoError(t, refusal)
 			pgtest.Execute(t, f.customer, test.later+";")

@@ -70,13 +70,21 @@ type table struct {
 	convertedColumns []string
 	// writtenChildren are the inheritance children in whose trees the landing wrote.
 	writtenChildren []*table
+	isAuditTable    bool
+	// probedColumns are the time columns that the file tests for a trigger that sets them in every update.
+	probedColumns []string
+	// changeTableName is the name of the changeTable, if the table has a key.
+	changeTableName string
 }
 
 // trigger is one of the user's triggers.
 type trigger struct {
-	TableOID     uint32 `json:"oid"`
-	IsBeforeRow  bool   `json:"is_before_row"`
-	IsDeferrable bool   `json:"is_deferrable"`
+	TableOID    uint32 `json:"oid"`
+	IsBeforeRow bool   `json:"is_before_row"`
+	IsOnUpdate  bool   `json:"is_on_update"`
+	// HasColumnList is true for UPDATE OF, which fires for each row of a statement that assigns a listed column.
+	HasColumnList bool `json:"has_column_list"`
+	IsDeferrable  bool `json:"is_deferrable"`
 }
 
 type columnList struct {
@@ -259,8 +267,15 @@ func (t *table) getIdentifyingColumns() []string {
 // isConstrained reports whether column is in a unique index or a foreign key.
 func (t *table) isConstrained(column string) bool {
 	return slices.Contains(t.conflictColumns, column) ||
-		slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return slices.Contains(columns, column) }) ||
-		slices.ContainsFunc(t.foreignKeys, func(key *foreignKey) bool { return slices.Contains(key.Columns, column) })
+		slices.ContainsFunc(t.uniqueColumns, func(columns []string) bool { return slices.Contains(columns, column) }) || t.isReference(column)
+}
+
+func (t *table) isReference(column string) bool {
+	return slices.ContainsFunc(t.foreignKeys, func(key *foreignKey) bool { return slices.Contains(key.Columns, column) })
+}
+
+func (t *table) hasColumnTriggers() bool {
+	return slices.ContainsFunc(t.triggers, func(current trigger) bool { return current.HasColumnList })
 }
 
 // formatTarget returns the name with which a statement reaches the table's own rows.

@@ -26,22 +26,28 @@ func (t *table) listSharedColumnQueries(changes []*change) (queries []string) {
 	return queries
 }
 
-// buildReattachedRowQuery finds the rows of t that will reference a reinserted row again, and whose other columns
-// have changed. A trigger of t can derive a value of the reinserted row from those columns.
-func (f *fileWriter) buildReattachedRowQuery(t *table, changesByTable map[*table][]*change) string {
+// listReattachedRows returns the updates of t that restore a reference to a reinserted row, if t has triggers.
+func (t *table) listReattachedRows(changesByTable map[*table][]*change) []*change {
 	var referenceColumns []string
 	for _, key := range t.foreignKeys {
 		if slices.ContainsFunc(changesByTable[key.parent], (*change).isOwnDelete) {
 			referenceColumns = mergeColumns(referenceColumns, key.Columns)
 		}
 	}
-	reattached := filterChanges(filterOperation(changesByTable[t], model.OperationUpdate), func(c *change) bool { return c.changesAny(referenceColumns) })
-	if len(reattached) == 0 || len(t.triggers) == 0 {
+	return filterChanges(filterOperation(changesByTable[t], model.OperationUpdate), func(c *change) bool { return len(t.triggers) > 0 && c.changesAny(referenceColumns) })
+}
+
+// buildReattachedRowQuery finds the rows of t that will reference a reinserted row again, and whose other columns
+// have changed. A trigger of t can derive a value of the reinserted row from those columns.
+func (f *fileWriter) buildReattachedRowQuery(t *table, changesByTable map[*table][]*change) string {
+	reattached := t.listReattachedRows(changesByTable)
+	if len(reattached) == 0 {
 		return ""
 	}
-	columns := mergeColumns(t.Key, filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) }))
+	columns := mergeColumns(t.Key, t.storedColumns)
 	failingRow := t.formatFailingRow(t.formatKeyText(t.Key, "{new}"), "NULL", "'has changed since the landing, so the original values of the row that it referenced may be outdated'")
 	dataTable := f.writeDataTable(t, t.listDataColumns(prefixLanded, columns), reattached)
+	masks := t.listModificationTimeTests()
 	return fmt.Sprintf("%s FROM %s u JOIN %s b ON %s\nWHERE %s <> %s", failingRow, dataTable, t.formatImages(proposal.OldImageSchema),
-		t.formatColumns(t.Key, " AND ", "b.{column} = {new}"), t.formatRowText(columns, "b.{column}"), t.formatRowText(columns, "{new}"))
+		t.formatColumns(t.Key, " AND ", "b.{column} = {new}"), t.formatMaskedRow(columns, "b.{column}", masks), t.formatMaskedRow(columns, "{new}", masks))
 }

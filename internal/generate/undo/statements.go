@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
@@ -37,19 +38,20 @@ func (f *fileWriter) writeSteps(steps []step) {
 		}
 		source := dataTables[step.group]
 		run := steps[index : index+countEqualGroups(steps[index:])]
+		probes := formatProbesAfter(steps, index)
+		var statement string
 		switch {
 		case len(run) >= minLoopSteps:
-			statements = append(statements, formatLoop(source, run, index+1))
+			statement = formatLoop(source, run, index+1)
 			index += len(run) - 1
 		case hasSeveralSteps:
-			statements = append(statements, step.formatStatement(fmt.Sprintf("(SELECT * FROM %s WHERE step = %d) u", source, index+1)))
+			statement = step.formatStatement(fmt.Sprintf("(SELECT * FROM %s WHERE step = %d) u", source, index+1))
 		default:
-			statements = append(statements, step.formatStatement(source+" u"))
+			statement = step.formatStatement(source + " u")
 		}
+		statements = append(statements, "\n"+statement+";\n"+probes)
 	}
-	for _, statement := range statements {
-		fmt.Fprintf(f, "\n%s;\n", statement)
-	}
+	f.WriteString(strings.Join(statements, ""))
 }
 
 // countEqualGroups returns the number of leading steps that have the group of the first.

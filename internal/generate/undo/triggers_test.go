@@ -17,7 +17,7 @@ const allEvents = `INSERT OR UPDATE OR DELETE`
 func buildBidCase(events, body string, outcome undoCase) undoCase {
 	outcome.schema = fmt.Sprintf(`
 		CREATE TABLE auctions (id int PRIMARY KEY, amount numeric DEFAULT 0, has_bids bool DEFAULT false, first_bid_at timestamp(0));
-		CREATE TABLE bids (id int PRIMARY KEY, amount numeric); CREATE TABLE totals (amount float, updated_at timestamptz);
+		CREATE TABLE bids (id int PRIMARY KEY, amount numeric); CREATE TABLE totals (amount numeric, updated_at timestamptz);
 		CREATE TABLE summaries (id int PRIMARY KEY, amount numeric, bid_id int REFERENCES bids ON DELETE CASCADE);
 		CREATE FUNCTION maintain() RETURNS trigger LANGUAGE plpgsql AS $$
 		  DECLARE difference numeric := coalesce(NEW.amount, 0) - coalesce(OLD.amount, 0); BEGIN %s; RETURN NULL; END $$;
@@ -51,7 +51,8 @@ func TestUndoLeavesTheValuesOfTriggersToThem(t *testing.T) {
 			undoCase{later: laterBid, acceptLines: `-- pgland:accept public.auctions."amount"`, query: amountQuery, expected: "50"}),
 		"a time under a derived flag": buildBidCase(`INSERT`,
 			`UPDATE auctions SET first_bid_at = now() WHERE NOT has_bids; UPDATE auctions SET has_bids = first_bid_at IS NOT NULL`,
-			undoCase{later: laterBid, acceptLines: `-- pgland:accept public.auctions."has_bids"`, query: `SELECT count(first_bid_at)::text FROM auctions`, expected: "1"}),
+			undoCase{later: laterBid, acceptLines: "-- pgland:accept public.auctions.\"first_bid_at\"\n-- pgland:accept public.auctions.\"has_bids\"",
+				query: `SELECT count(first_bid_at)::text FROM auctions`, expected: "1"}),
 		"a flag that a customer has replaced": buildBidCase(allEvents, `UPDATE auctions SET has_bids = (TG_OP = 'INSERT')`,
 			undoCase{later: `UPDATE auctions SET has_bids = NULL`, expected: `column "has_bids"`}),
 		"a time that is not the clock": buildBidCase(`INSERT`, `UPDATE auctions SET first_bid_at = now() + '30 days'`, undoCase{expected: `column "first_bid_at"`}),

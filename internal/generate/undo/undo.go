@@ -45,7 +45,7 @@ type Landing struct {
 	// StartedAt and EndedAt enclose the landing's readings of the clock.
 	StartedAt time.Time
 	EndedAt   time.Time
-	// AuditTables has the qualified names of the tables in which an operator accepts all writes of triggers.
+	// AuditTables has the qualified names of the tables in which an operator accepts the rows that triggers append.
 	AuditTables []string
 	// UnlinkedUndoIDs has, by a table's qualified name, a later landing that wrote it and can be an undo from before the directive reverts existed.
 	UnlinkedUndoIDs map[string]string
@@ -53,7 +53,7 @@ type Landing struct {
 
 // Build returns the file that reverts landing, or an *Error.
 func Build(schema *Schema, landing Landing) (model.Undo, error) {
-	writes := schema.removeAuditWrites(landing)
+	auditTables, writes := schema.splitAuditWrites(landing)
 	tables, err := schema.prepareTables(writes)
 	if err != nil {
 		return model.Undo{}, err
@@ -68,16 +68,23 @@ func Build(schema *Schema, landing Landing) (model.Undo, error) {
 		return model.Undo{}, err
 	}
 	notes := slices.Concat(landing.Notes, describeTriggerWrites(tables, changes))
+	for _, t := range auditTables {
+		notes = append(notes, t.QualifiedName+" is a declared audit table. Its rows stay, and only their numbers are compared.")
+	}
 	file := fileWriter{dataTables: map[[sha256.Size]byte]string{}, landingClock: newLandingClock(landing)}
 	file.writeHeader(landing, notes)
-	file.writeTargets(tables, schema.listAuditTables(landing, tables))
+	file.writeTargets(tables, auditTables)
 	for _, setting := range schema.exactSettings {
 		fmt.Fprintf(&file, "\n-- The data and the checks need the exact text of each value.\nSET LOCAL %s;\n", setting)
 	}
 	ending := file.buildEnding(tables, changes, steps)
+	for _, t := range auditTables {
+		ending.addQueries(proposal.TriggerCheckName, file.buildAuditQueries(schema, t)...)
+	}
 	if schema.hasDeferrableConstraint {
 		file.WriteString("\nSET CONSTRAINTS ALL DEFERRED;\n")
 	}
+	file.writeInitialProbes(tables, changes)
 	file.writeSteps(steps)
 	source := file.String() + ending.String()
 	if _, err := proposal.Parse([]byte(source)); err != nil {
@@ -122,31 +129,6 @@ func checkOwnWrites(landing Landing) error {
 		}
 	}
 	return nil
-}
-
-// removeAuditWrites returns the writes of landing without those to the audit tables that only triggers
-// wrote and that no cascade reaches. A migration of such a table then does not prevent the undo.
-func (s *Schema) removeAuditWrites(landing Landing) []rowlog.Write {
-	isRemoved := map[string]bool{}
-	for _, name := range landing.AuditTables {
-		isRemoved[name] = s.tables[name] != nil && !slices.ContainsFunc(s.tables[name].foreignKeys, (*foreignKey).hasDeleteAction)
-	}
-	for _, write := range landing.Writes {
-		if !write.IsFromTrigger {
-			delete(isRemoved, write.Table.Name)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(landing.Writes), func(write rowlog.Write) bool { return isRemoved[write.Table.Name] })
-}
-
-// listAuditTables returns the audit tables of landing, or nil if no write to writtenTables fires a trigger.
-func (s *Schema) listAuditTables(landing Landing, writtenTables []*table) (auditTables []*table) {
-	for _, name := range landing.AuditTables {
-		if s.tables[name] != nil && hasTriggers(writtenTables) {
-			auditTables = append(auditTables, s.tables[name])
-		}
-	}
-	return auditTables
 }
 
 func hasTriggers(tables []*table) bool {

@@ -108,7 +108,7 @@ func TestUndoAndItsUndoRestoreEachState(t *testing.T) {
 	}
 }
 
-func TestUndoLeavesADeclaredAuditTableToItsTrigger(t *testing.T) {
+func TestUndoNeedsADirectiveForAnUnreadableAuditTable(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100)`)
 	pgtest.Execute(t, f.admin, `
 		CREATE TABLE ledger (amount int, secret text);
@@ -127,6 +127,8 @@ func TestUndoLeavesADeclaredAuditTableToItsTrigger(t *testing.T) {
 	file, err = f.buildUndo(t, writes)
 	require.NoError(t, err)
 	_, _, refusal = f.commit(t, file.Source)
+	require.Equal(t, acceptLedgerLine, getAcceptLines(refusal))
+	_, _, refusal = f.commit(t, file.Source+acceptLedgerLine)
 	require.NoError(t, refusal)
 	assert.Equal(t, []string{"public.accounts", "(1,100)", "public.ledger", "(-5,confidential)", "(5,confidential)"}, f.dumpTables())
 }

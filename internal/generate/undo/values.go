@@ -5,14 +5,17 @@ package undo
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
+const dateOutputFunction = "date_out"
+
 var (
 	numberOutputFunctions = []string{"int2out", "int4out", "int8out", "numeric_out", "float4out", "float8out", "cash_out"}
-	timeOutputFunctions   = []string{"timestamptz_out", "timestamp_out", "date_out"}
+	timeOutputFunctions   = []string{"timestamptz_out", "timestamp_out", dateOutputFunction}
 )
 
 func (t *table) isNumber(column string) bool {
@@ -37,6 +40,20 @@ var undoClock = clockRange{
 	end:   fmt.Sprintf("statement_timestamp() + interval '%s'", roundingMargin),
 }
 
+// probeClock is undoClock inside a DO block, in which statement_timestamp() does not advance.
+var probeClock = clockRange{start: undoClock.start, end: fmt.Sprintf("clock_timestamp() + interval '%s'", roundingMargin)}
+
+// extendToUndo returns the range from the start of c to the end of the undo.
+func (c clockRange) extendToUndo() clockRange { return clockRange{start: c.start, end: undoClock.end} }
+
+// formatCurrentTime returns the value that the time column gets from now().
+func (t *table) formatCurrentTime(column string) string {
+	if t.outputFunctions[column] == dateOutputFunction {
+		return "current_date"
+	}
+	return "now()"
+}
+
 func newLandingClock(landing Landing) clockRange {
 	formatTime := func(moment time.Time) string {
 		return "timestamptz " + syntax.QuoteLiteral(moment.UTC().Format(time.RFC3339Nano))
@@ -47,7 +64,7 @@ func newLandingClock(landing Landing) clockRange {
 // formatClockTest is true if value, which has the type of the time column, is a reading of clock.
 func (t *table) formatClockTest(column, value string, clock clockRange) string {
 	switch t.outputFunctions[column] {
-	case "date_out":
+	case dateOutputFunction:
 		return fmt.Sprintf("%s BETWEEN (%s)::date AND (%s)::date", value, clock.start, clock.end)
 	case "timestamp_out":
 		return fmt.Sprintf("(%[1]s BETWEEN %[2]s AND %[3]s OR %[1]s AT TIME ZONE 'UTC' BETWEEN %[2]s AND %[3]s)", value, clock.start, clock.end)
@@ -59,4 +76,15 @@ func (t *table) formatClockTest(column, value string, clock clockRange) string {
 // these texts, because some types have no equality and others equate different values.
 func formatLiteral(value string) string { return "format('%L', " + value + `) COLLATE "C"` }
 
-func formatNumber(value string) string { return "coalesce(" + value + "::numeric, 0)" }
+// formatNumber returns value, which has the type of the number column, as a numeric.
+func (t *table) formatNumber(column, value string) string {
+	if strings.HasPrefix(t.outputFunctions[column], "float") {
+		return value + "::text::numeric" // The cast to numeric keeps only 6 or 15 digits.
+	}
+	return value + "::numeric"
+}
+
+// formatFiniteNumber is formatNumber with NULL for NaN and the infinities, which have no difference.
+func (t *table) formatFiniteNumber(column, value string) string {
+	return "nullif(nullif(nullif(" + t.formatNumber(column, value) + ", 'NaN'), 'Infinity'), '-Infinity')"
+}
