@@ -10,6 +10,8 @@ An independent model tester compared landings with the same psql script on the p
 | `CASE`, `COALESCE`, a function, or a delete and an insert wrote an unasserted column back. | Only operators and casts make an assignment relative. The write log shows the other two forms. | The overwrite rule starts at the first rehearsal, which is after the branch point. |
 | An epoch was sent back as an integer. | Integer constants are compared too. | None. |
 
+The exception for final reads was [removed later](recorded-unproved-exemptions.md).
+
 **Cost.** A verification query or a dry run after the last write can need `--unasserted` or `--omit`. The rate of false refusals is not measured.
 
 **Open.** A constant that the client computes from a returned time, such as an epoch plus 3600, is not recognized. It has an expected failure.

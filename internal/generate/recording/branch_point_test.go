@@ -124,10 +124,10 @@ func TestUnassertedResponses(t *testing.T) {
 		require.NoError(t, orm.Save(&payer).Error)
 		b.requireRemedy(2, "it replaces accounts.balance", model.DraftOptions{Unasserted: []string{"accounts.balance"}})
 	})
-	f.run("a read after the last commit", func(t *testing.T, b *testBranch) {
+	f.run("a declared read after the last commit", func(t *testing.T, b *testBranch) {
 		b.runPsql(laterWrite + `SELECT balance FROM accounts WHERE id = 8;`)
 		f.Exec(t, `UPDATE accounts SET balance = 1 WHERE id = 8`)
-		b.land()
+		b.land(model.DraftOptions{Unasserted: []string{"2"}})
 	})
 	f.run("a read before the last commit", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`BEGIN;` + laterWrite + `SELECT balance FROM accounts WHERE id = 9; COMMIT;`)

@@ -34,9 +34,12 @@ func (s *Service) BuildDraft(ctx context.Context, owner Owner, name string, opti
 		return nil, err
 	}
 	options.Title = cmp.Or(options.Title, "Changes of the branch "+name)
-	draft, steps := record.BuildDraft(entries, schema, options)
+	draft, steps, clockProblems := record.BuildDraft(entries, schema, options)
 	if len(draft.Problems) == 0 {
 		draft.Problems, err = s.replayFile(ctx, owner, handle, steps, options.Literal)
+	}
+	if len(draft.Problems) == 0 {
+		draft.Problems = clockProblems
 	}
 	switch {
 	case errors.Is(err, errReplayTimeout):

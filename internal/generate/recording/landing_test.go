@@ -80,7 +80,6 @@ func TestRecordsLand(t *testing.T) {
 			UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id + 1 FROM moved) RETURNING balance;
 			CREATE TEMPORARY TABLE chosen AS SELECT 7 AS id;
 			DELETE FROM accounts WHERE id IN (TABLE chosen);
-			SELECT random(), id FROM accounts WHERE id = 1;
 			SELECT current_user, session_user;`)
 		assert.Contains(t, output, "balance|bigint")
 		assert.Contains(t, output, "101|rolled back")
@@ -172,10 +171,11 @@ func TestRecordsLand(t *testing.T) {
 		assert.Equal(t, `{1,3,3,4}`, f.queryText(t, `SELECT array_agg(note ORDER BY id) FROM marks WHERE id > 100`))
 	})
 
-	f.run("a read of new rows does not assert their keys", func(t *testing.T, b *testBranch) {
+	f.run("a read of new rows needs a declaration for their keys", func(t *testing.T, b *testBranch) {
 		b.runPsql(`INSERT INTO items (order_id, name) SELECT min(id), 'new' FROM orders; SELECT * FROM items ORDER BY id;`)
 		f.Exec(t, `SELECT nextval('items_id_seq') FROM generate_series(1, 100)`)
-		b.land()
+		b.requireRemedy(2, "--unasserted items.id")
+		b.land(model.DraftOptions{Unasserted: []string{"items.id"}})
 		assert.Equal(t, "1", f.queryText(t, `SELECT count(*) FROM items WHERE name = 'new'`))
 	})
 

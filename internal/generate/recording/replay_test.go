@@ -27,7 +27,11 @@ const (
 		CREATE FUNCTION find_payment(int) RETURNS int LANGUAGE sql AS 'SELECT min(reference) FROM payments WHERE reference = $1';
 		CREATE FUNCTION credit_quietly(int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN PERFORM credit($1); RETURN 1; END';
 		CREATE FUNCTION credit_batch(account int, action text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-		  EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT ' || action;
+		  CASE action
+		    WHEN 'DROP' THEN CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT DROP;
+		    WHEN 'DELETE ROWS' THEN CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT DELETE ROWS;
+		    ELSE CREATE TEMP TABLE IF NOT EXISTS batch (id int);
+		  END CASE;
 		  INSERT INTO batch VALUES (account);
 		  UPDATE accounts SET balance = balance + 5 WHERE id IN (TABLE batch);
 		END $$;
@@ -49,7 +53,7 @@ func newReplayFixture(t *testing.T) *fixture {
 func (b *testBranch) requireEqualRows() {
 	b.t.Helper()
 	expected := pgtest.QueryValue[string](b.t, b.connect(), replayRowsQuery)
-	b.land()
+	b.land(model.DraftOptions{Unasserted: []string{"receipts.issued_at"}})
 	require.Equal(b.t, expected, b.fixture.queryText(b.t, replayRowsQuery))
 }
 

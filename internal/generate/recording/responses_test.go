@@ -15,8 +15,10 @@ func TestResponsesAfterTheLastWriteAreAsserted(t *testing.T) {
 	f.Exec(t, `ALTER TABLE accounts ADD CHECK (balance >= 0)`)
 	const read = `SELECT balance > 200 FROM accounts WHERE id = 2;`
 	for name, script := range map[string]string{
-		"a read-only transaction": `BEGIN;` + read + `COMMIT;`,
-		"a failed write":          `UPDATE accounts SET balance = balance - 200 WHERE id = 2;`,
+		"a read-only transaction":        `BEGIN;` + read + `COMMIT;`,
+		"a read outside a block":         read,
+		"a read in the message of BEGIN": `BEGIN \;` + read + `COMMIT;`,
+		"a failed write":                 `UPDATE accounts SET balance = balance - 200 WHERE id = 2;`,
 	} {
 		f.Exec(t, `UPDATE accounts SET balance = 100 WHERE id = 2`)
 		f.run(name, func(_ *testing.T, b *testBranch) {
@@ -105,11 +107,11 @@ func TestWriteAfterClockReadingRequiresDeclaration(t *testing.T) {
 		b.requireRemedy(2, "it sends back", model.DraftOptions{Unasserted: []string{"1"}})
 		b.propose(model.DraftOptions{Literal: []int{1}})
 	})
-	f.run("each form of reading, but none after the last write", func(t *testing.T, b *testBranch) {
+	f.run("each form of reading, also after the last write", func(t *testing.T, b *testBranch) {
 		require.NotContains(t, b.runPsql(`SELECT current_date; SELECT 'tomorrow'::date; SELECT age(date '2020-01-01'); COPY (SELECT now()) TO STDOUT;
 			INSERT INTO samples (id) VALUES (3); SELECT now();`), "ERROR")
-		require.Len(t, b.getDraft(model.DraftOptions{}).Problems, 4)
-		b.land(model.DraftOptions{Unasserted: []string{"1", "2", "3", "4"}})
+		require.Len(t, b.getDraft(model.DraftOptions{}).Problems, 5)
+		b.land(model.DraftOptions{Unasserted: []string{"1", "2", "3", "4", "6"}})
 	})
 }
 

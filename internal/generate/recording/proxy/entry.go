@@ -162,7 +162,6 @@ func (s *session) addEntry(entry *record.Entry) error {
 		s.client.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: pgerrcode.Warning, Message: "pgland cannot replay this statement: " + entry.Problem})
 	}
 	if !entry.IsWrite && len(s.transaction.entries) == 0 {
-		entry.IsAutocommitRead = s.server.TxStatus == 'I' && entry.Failure == nil
 		return s.storeNow(entry)
 	}
 	s.transaction.entries = append(s.transaction.entries, entry)
@@ -197,6 +196,11 @@ func (s *session) findProblem(bound *portal, isWrite bool) string {
 		return fmt.Sprintf("its %s transaction does not see a write that another connection has committed", found.Isolation)
 	}
 	return bound.findParseProblem()
+}
+
+// hasOrderedSource reports whether a view or a function determines the order of the portal's rows.
+func (p *portal) hasOrderedSource() bool {
+	return p.inspection.HasOrderedSource && (p.Class == record.ClassRead || p.IsQuery || p.Insert != nil)
 }
 
 // fillEntry sets the settings, the SQL and the result of entry.
@@ -237,7 +241,7 @@ func (s *session) fillEntry(entry *record.Entry, bound *portal) (err error) {
 		return fmt.Errorf("a binary value cannot be converted to text: %w", err)
 	}
 	if bound.description != nil {
-		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered || bound.Class == record.ClassRead && bound.inspection.HasOrderedSource}, bound.reservedKeys
+		entry.Result, entry.ReservedKeys = &record.Result{Columns: bound.listColumns(), IsOrdered: bound.IsOrdered || bound.hasOrderedSource()}, bound.reservedKeys
 		entry.Result.IsVoid = !slices.ContainsFunc(bound.description.Fields, func(field pgproto3.FieldDescription) bool { return field.DataTypeOID != voidOID })
 		entry.SetRows(rows)
 		// Only --unasserted needs the rows of a large read, so they must not fill the record.

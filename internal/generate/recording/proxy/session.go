@@ -173,10 +173,11 @@ func (s *session) parse(message *pgproto3.Parse) error {
 		}
 		return isDescription(response)
 	}, message, &pgproto3.Describe{ObjectType: 'S', Name: message.Name})
-	if err == nil {
-		s.statements[message.Name] = statement
+	if err != nil {
+		return cmp.Or(s.recordParseFailure(statement.Statement, err), err)
 	}
-	return err
+	s.statements[message.Name] = statement
+	return nil
 }
 
 func (s *session) bind(message *pgproto3.Bind) error {

@@ -76,7 +76,7 @@ func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (in
 		case !isWhollyDeclared && entry.Result.Digest != "":
 			return nil, fmt.Errorf("its result was too large to store, so %s cannot be left out of its assertion; select fewer rows or columns, "+
 				"or add --unasserted %d if no write depends on the result", name, entry.Number)
-		case !isDeclared && (entry.Number < b.lastWriteNumber || hasStoredValue) && !isLiteral:
+		case !isDeclared && !isLiteral:
 			firstUnstable = cmp.Or(firstUnstable, unstable)
 			missingFlags = append(missingFlags, "--unasserted "+cmp.Or(name.String(), strconv.Itoa(entry.Number)))
 		}
@@ -84,7 +84,9 @@ func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (in
 			b.unasserted.addColumn(entry, index, !hasStoredValue && unstable != "")
 		}
 		if (hasStoredValue || unstable == "") && (insert == nil || IsUpsert(insert)) {
-			b.unasserted.storedColumns[name] = entry.Number
+			for _, source := range b.generated.schema.listSourceColumns(entry, index) {
+				b.unasserted.storedColumns[source] = entry.Number
+			}
 		}
 	}
 	if len(missingFlags) > 0 {
@@ -93,14 +95,14 @@ func (b *builder) selectAssertedColumns(entry *Entry, insert *pg.InsertStmt) (in
 	return indexes, nil
 }
 
-// checkClockReading requires a declaration for entry, which reads only the clock, if a write follows it.
+// checkClockReading requires a declaration for entry, which reads only the clock.
 func (b *builder) checkClockReading(entry *Entry) error {
 	switch {
 	case b.unasserted.numbers[entry.Number]:
 		for index := range entry.Result.Columns {
 			b.unasserted.addColumn(entry, index, true)
 		}
-	case entry.Number < b.lastWriteNumber && !slices.Contains(b.options.Literal, entry.Number):
+	case !slices.Contains(b.options.Literal, entry.Number):
 		return newUndeclaredValueError(entry, "the current time", fmt.Sprintf("--unasserted %d", entry.Number))
 	}
 	return nil

@@ -47,14 +47,17 @@ type builder struct {
 	hasProceduralCommitActions bool
 	draws                      drawHistory
 	computedSettings           computedSettings
+	clocks                     clockHistory
+	clockProblems              []model.RecordProblem
 }
 
 // BuildDraft returns the proposal file for entries, and its steps. options.Title is required.
-func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (model.Draft, []Step) {
+// clockProblems also prevent the file. A replay of the steps can describe the same difference more exactly.
+func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (draft model.Draft, steps []Step, clockProblems []model.RecordProblem) {
 	b := &builder{
 		options: options, assertedReads: map[string]bool{}, tableConnections: map[string]int64{}, temporaryTables: map[string]*temporaryTable{},
 		draws:            drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
-		computedSettings: newComputedSettings(entries),
+		computedSettings: newComputedSettings(entries), clocks: newClockHistory(),
 		generated: &generatedValues{
 			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastDrawingEntries: map[uint32]*Entry{},
 		},
@@ -62,13 +65,16 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 	b.parseOptions(len(entries))
 	b.locateWrites(entries)
 	b.write(nil, formatHeader(options))
-	for _, entry := range removeTrailingReads(entries) {
+	for _, entry := range entries {
 		b.addProblem(entry, b.addEntry(entry))
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
 		commitSQL := entry.CommitSQL + b.formatCommitActions(entry)
 		if entry.EndsTransaction && entry.Number < b.lastWriteNumber {
 			b.addProblem(entry, b.generated.schema.checkConstraintNames())
 			commitSQL = b.generated.schema.deferredCheckSQL + commitSQL + b.formatTemporaryTableAssertion(entry)
+		}
+		if entry.EndsTransaction {
+			b.clocks.commitTransaction()
 		}
 		if commitSQL != "" {
 			b.write(entry, "\n-- The client committed here.\n"+commitSQL)
@@ -83,18 +89,9 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (m
 		b.validateFile()
 	}
 	if len(b.problems) > 0 {
-		return model.Draft{Problems: b.problems}, nil
+		return model.Draft{Problems: b.problems}, nil, nil
 	}
-	return model.Draft{Source: b.text.String()}, b.steps
-}
-
-// removeTrailingReads omits the queries with which a client verifies its result. A trailing
-// transaction block or failed write stays, because its responses may have prevented a write.
-func removeTrailingReads(entries []*Entry) []*Entry {
-	for len(entries) > 0 && entries[len(entries)-1].IsAutocommitRead {
-		entries = entries[:len(entries)-1]
-	}
-	return entries
+	return model.Draft{Source: b.text.String()}, b.steps, b.clockProblems
 }
 
 func (b *builder) parseOptions(entryCount int) {
@@ -179,6 +176,9 @@ func (b *builder) addEntry(entry *Entry) error {
 	problems := []error{b.generated.checkKeyUses(entry, root), currentValueError}
 	if entry.IsCommittedWrite() {
 		problems = append(problems, b.generated.checkKeyOrder(entry, root, pins), cmp.Or(b.unasserted.checkOverwrites(entry, root, b.generated.schema), b.unasserted.checkSentValues(entry, root)))
+	}
+	if problem := b.applyLiteralOption(entry, b.clocks.addEntry(entry, b.generated.schema)); problem != nil {
+		b.clockProblems = append(b.clockProblems, NewProblem(entry, problem.Error()))
 	}
 	// Each is reported, because --literal accepts all of them.
 	for _, problem := range problems {

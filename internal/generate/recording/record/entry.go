@@ -52,8 +52,6 @@ type Entry struct {
 	FollowsRolledBackWrite bool `json:"follows_rolled_back_write,omitempty"`
 	// RolledBackRead means the same in the stored records of earlier releases.
 	RolledBackRead json.RawMessage `json:"rolled_back_read,omitempty"`
-	// IsAutocommitRead is true for a read outside a transaction block.
-	IsAutocommitRead bool `json:"is_autocommit_read,omitempty"`
 	// IsClockReading is true for a query that reads the clock and no data. The file omits it.
 	IsClockReading bool `json:"is_clock_reading,omitempty"`
 	// StartedAt is the branch's clock before the statement, in Unix microseconds. It is 0 in a record without Writes.
@@ -182,8 +180,11 @@ func (e *Entry) hasSeenRolledBackWrite() bool {
 }
 
 // parseEntry returns nil unless entry's SQL is one statement.
-func parseEntry(entry *Entry) *pg.Node {
-	parsed, _ := syntax.Parse(entry.SQL)
+func parseEntry(entry *Entry) *pg.Node { return parseStatement(entry.SQL) }
+
+// parseStatement returns nil unless sql is one statement.
+func parseStatement(sql string) *pg.Node {
+	parsed, _ := syntax.Parse(sql)
 	if len(parsed) != 1 {
 		return nil
 	}

@@ -1,13 +1,13 @@
 package record
 
 // A client can compute anything from a value that it was shown, and no analysis of
-// its later statements can tell that it did not. So before the last write, a
+// its later statements can tell that it did not. So a
 // generated value that the client saw is either pinned or a problem:
 //
 //  1. INSERT ... RETURNING pins the keys that were reserved on the primary, and
 //     random values. The landing inserts those very values.
 //  2. Any other key from a sequence, time or volatile default is unstable.
-//     The author must declare that no later write depends on it.
+//     The author must declare that no write depends on it.
 //  3. What is not recognized as either is asserted, so it lands only if it is equal.
 
 import (

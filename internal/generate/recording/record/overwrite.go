@@ -22,15 +22,17 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 		return nil
 	}
 	names := slices.SortedFunc(maps.Keys(u.storedColumns), func(first, second columnName) int { return strings.Compare(first.String(), second.String()) })
-	for _, name := range names {
-		u.deletedColumns[name] = u.deletedColumns[name] || hasWrite(entry, writelog.DeletePrefix, name)
-	}
 	relations := Analyze(entry.SQL).Relations
 	assignments := syntax.ListAssignments(root)
 	callsVolatileFunction := syntax.Contains(root, func(node any) bool {
 		mayWrite, _ := schema.classifyCall(node)
 		return mayWrite
 	})
+	// The write log has nothing for TRUNCATE, which any procedural code can run.
+	mayTruncate := callsVolatileFunction || root.GetTruncateStmt() != nil || root.GetDoStmt() != nil
+	for _, name := range names {
+		u.deletedColumns[name] = u.deletedColumns[name] || mayTruncate || hasWrite(entry, writelog.DeletePrefix, name)
+	}
 	for _, name := range names {
 		namesTable := !name.isRootTable || slices.Contains(relations, name.table)
 		isReplaced := slices.ContainsFunc(assignments, func(assignment syntax.Assignment) bool {

@@ -36,6 +36,7 @@ type Schema struct {
 	hasCommitActions bool
 	// columnNames also covers views and partitions.
 	columnNames map[Column]columnName
+	code        map[codeKey][]storedCode
 }
 
 type columnName struct {
@@ -144,6 +145,10 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 		role).Scan(&schema.setReturningFunctions, &schema.hasCommitActions, &schema.ambiguousConstraint, &schema.deferredCheckSQL)
 	if err != nil {
 		return nil, fmt.Errorf("read the deferrable constraints: %w", err)
+	}
+	schema.code, err = loadStoredCode(ctx, database)
+	if err != nil {
+		return nil, err
 	}
 	schema.columnNames, err = loadColumnNames(ctx, database)
 	return schema, err

@@ -42,6 +42,10 @@ type Statement struct {
 	// SettingNames are the settings that the statement sets or reads by a literal name.
 	SettingNames []string
 	IsOrdered    bool
+	// IsQuery is true for a SELECT, also if its WITH clause writes.
+	IsQuery bool
+	// IsUtility is true for a command such as CREATE TABLE, whose names PostgreSQL resolves only when it executes.
+	IsUtility bool
 	// ShownSetting is the name in SHOW.
 	ShownSetting string
 	// DependsOnParseSettings is true if a literal can be a time, an amount of money or an array.
@@ -87,11 +91,13 @@ func Analyze(sql string) *Statement {
 func (s *Statement) classify(root *pg.Node) {
 	s.Class = ClassWrite
 	s.IsPositioned = GetPositionedWrite(root) != nil
+	s.IsUtility = !isPlanned(root)
 	switch node := syntax.Unwrap(root).(type) {
 	case *pg.TransactionStmt:
 		s.Class, s.Transaction = ClassTransaction, node
 	case *pg.InsertStmt:
 		s.Insert = node
+		s.IsOrdered = hasOrder(node.SelectStmt.GetSelectStmt(), node.WithClause.GetCtes())
 	case *pg.VariableSetStmt:
 		s.Class, s.SettingNames = ClassIgnored, []string{node.Name}
 	case *pg.PrepareStmt:
@@ -109,6 +115,7 @@ func (s *Statement) classify(root *pg.Node) {
 		}
 	case *pg.SelectStmt:
 		s.Class, s.IsOrdered = ClassRead, hasOrder(node, nil)
+		s.IsQuery = true
 	case *pg.ExplainStmt:
 		s.Class = ClassIgnored
 		if slices.ContainsFunc(node.Options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "analyze" }) {
@@ -154,6 +161,15 @@ func (s *Statement) classify(root *pg.Node) {
 		syntax.Walk(root, s.inspectNode)
 		s.ReadsClock = s.ReadsClock || readsClock(root)
 	}
+}
+
+// isPlanned reports whether root is a query or a write, or runs one as a cursor does.
+func isPlanned(root *pg.Node) bool {
+	switch syntax.Unwrap(root).(type) {
+	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CallStmt, *pg.CreateTableAsStmt, *pg.DeclareCursorStmt, *pg.ExecuteStmt:
+		return true
+	}
+	return root.GetCopyStmt().GetQuery() != nil
 }
 
 // hasOrder reports whether query has ORDER BY or is a UNION ALL, or passes on the rows of one subquery that has. visible has the outer WITH queries.

@@ -1,0 +1,152 @@
+package recording_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestErrorOfAnyClassIsAssertedIfDataCausedIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `SET ROLE app;
+		CREATE FUNCTION has_note(integer) RETURNS boolean STABLE LANGUAGE sql AS $$ SELECT note = '(a)' FROM accounts WHERE id = $1 $$;
+		CREATE DOMAIN noted_account AS integer CHECK (has_note(VALUE))`)
+	for _, statement := range []string{
+		`SELECT to_tsquery(note) FROM accounts WHERE id = 2;`,
+		`DO $$ BEGIN EXECUTE 'SELECT ' || (SELECT note FROM accounts WHERE id = 2) || ' FROM (SELECT 1 AS a) s'; END $$;`,
+		`SELECT 2::noted_account;`,
+	} {
+		f.Exec(t, `UPDATE accounts SET note = '(a' WHERE id = 2`)
+		f.run(statement, func(t *testing.T, b *testBranch) {
+			require.Contains(t, b.runPsql(statement+laterWrite), "ERROR")
+			b.requireStaleRead(`UPDATE accounts SET note = '(a)' WHERE id = 2`, "statement 1")
+		})
+	}
+	f.Exec(t, `UPDATE accounts SET note = '(a' WHERE id = 2`)
+	f.run("a domain that is checked while the statement is parsed", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`SELECT '{2}'::noted_account[];` + laterWrite)
+		b.requireRemedy(1, "--omit 1")
+	})
+	f.run("a misspelt name, a cancellation and a failed schema change are not asserted", func(t *testing.T, b *testBranch) {
+		b.runPsql(`SELECT missing FROM accounts; DROP TABLE missing; SET statement_timeout = 500;
+			SELECT pg_sleep(60) FROM accounts; RESET statement_timeout;` + laterWrite)
+		require.NotContains(t, b.land(), "failure")
+	})
+}
+
+func TestOrderOfAWritingQueryIsAsserted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `SET ROLE app; CREATE VIEW ranking AS SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id`)
+	for _, statement := range []string{
+		`WITH inserted AS (INSERT INTO marks VALUES (1)) SELECT * FROM ranking;`,
+		`INSERT INTO marks SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id RETURNING id;`,
+	} {
+		f.Exec(t, `UPDATE accounts SET balance = 100; DELETE FROM marks`)
+		f.run(statement, func(_ *testing.T, b *testBranch) {
+			b.runPsql(statement)
+			b.requireStaleRead(`UPDATE accounts SET balance = 0 WHERE id = 9`, "statement 1")
+		})
+	}
+}
+
+func TestValueThatTheLastWriteReturnedIsKeptOrDeclared(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `SET ROLE app;
+		CREATE TABLE api_keys (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), account_id int);
+		CREATE FUNCTION check_account() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT NEW.account_id > 0; RETURN NEW; END';
+		CREATE TRIGGER check_account BEFORE INSERT ON api_keys FOR EACH ROW EXECUTE FUNCTION check_account();
+		CREATE TABLE plans (id serial PRIMARY KEY, code text UNIQUE); INSERT INTO plans (code) VALUES ('existing');
+		CREATE TABLE invitations (token text DEFAULT md5(random()::text || clock_timestamp()::text))`)
+	for column, statement := range map[string]string{
+		"api_keys.id":       `INSERT INTO api_keys (account_id) VALUES (1) RETURNING id;`,
+		"plans.id":          `INSERT INTO plans (code) VALUES ('existing'), ('team') ON CONFLICT DO NOTHING RETURNING id;`,
+		"invitations.token": `INSERT INTO invitations DEFAULT VALUES RETURNING token;`,
+	} {
+		f.run(column, func(t *testing.T, b *testBranch) {
+			b.runPsql(statement)
+			b.requireRemedy(1, "--unasserted "+column)
+			require.Contains(t, b.land(model.DraftOptions{Unasserted: []string{column}}), "UNASSERTED: no write depends on "+column)
+		})
+	}
+}
+
+func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Exec(t, `SET ROLE app;
+		CREATE VIEW profiles AS SELECT id, note AS balance, balance AS note FROM accounts;
+		CREATE VIEW statements AS SELECT id, note, balance AS credit FROM accounts;
+		CREATE VIEW cards AS SELECT id, cents FROM (SELECT id, note * 100 FROM profiles) p (id, cents);
+		CREATE TABLE members (id int, visit_count int); CREATE TABLE guests () INHERITS (members); INSERT INTO guests VALUES (1, 7);
+		CREATE PROCEDURE remove_members() LANGUAGE sql AS 'TRUNCATE members'`)
+	const saveBalance = `UPDATE accounts SET balance = 100 WHERE id = 1;`
+	for _, test := range []struct {
+		name, script, declaration string
+		statementNumber           int
+	}{
+		{"a view", `SELECT * FROM profiles WHERE id = 1;` + saveBalance, "profiles.note", 2},
+		{"a view of a view", `SELECT * FROM cards WHERE id = 1;` + saveBalance, "cards.cents", 2},
+		{"an expression", `SELECT balance + 0 FROM accounts WHERE id = 1;` + saveBalance, "1", 2},
+		{"an inheritance child", `TABLE members; UPDATE guests SET visit_count = 7;`, "members.visit_count", 2},
+		{"TRUNCATE", `TABLE guests; TRUNCATE guests; INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
+		{"TRUNCATE in a procedure", `TABLE guests; CALL remove_members(); INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
+	} {
+		f.run(test.name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(test.script), "ERROR")
+			b.requireRemedy(test.statementNumber, "can overwrite a newer value", model.DraftOptions{Unasserted: []string{test.declaration}})
+		})
+	}
+	f.run("another column of the view's table", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`SELECT * FROM statements WHERE id = 1; UPDATE accounts SET note = 'x' WHERE id = 1;`)
+		b.land(model.DraftOptions{Unasserted: []string{"statements.credit"}})
+	})
+}
+
+func TestTimeOfAnEarlierTransactionIsNotUsedWithAnotherClockReading(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	// No account is overdue on the branch, so the replay finds no difference.
+	f.Exec(t, `SET ROLE app;
+		CREATE TABLE jobs (account_id int, state text, queued_at timestamptz DEFAULT now(), updated_at timestamptz, epoch numeric);
+		CREATE TABLE copies (copied_at timestamptz); CREATE VIEW due_jobs AS SELECT account_id, state FROM jobs WHERE queued_at < now();
+		CREATE FUNCTION stamp_job() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+		CREATE TRIGGER stamp_job BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION stamp_job();
+		CREATE FUNCTION get_epoch() RETURNS numeric STABLE LANGUAGE sql RETURN extract(epoch FROM current_timestamp);
+		CREATE FUNCTION queue_jobs() RETURNS void LANGUAGE sql AS 'INSERT INTO jobs SELECT id FROM accounts WHERE balance < 0';
+		CREATE FUNCTION start_jobs() RETURNS void LANGUAGE sql AS $$ UPDATE jobs SET state = 'started' WHERE queued_at < now() $$;
+		CREATE PROCEDURE run_sql(sql text) LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'`)
+	const queue = `SELECT queue_jobs();`
+	for _, test := range []struct {
+		name, script    string
+		statementNumber int
+	}{
+		{"a default and a function", queue + `SELECT start_jobs();`, 2},
+		{"a view", queue + `SELECT count(*) FROM due_jobs;`, 2},
+		{"a trigger", `UPDATE jobs SET state = 'a'; DELETE FROM jobs WHERE updated_at < now();`, 2},
+		{"a number", `UPDATE jobs SET epoch = get_epoch(); DELETE FROM jobs WHERE epoch < get_epoch();`, 2},
+		{"a copy", queue + `INSERT INTO copies SELECT queued_at FROM jobs; DELETE FROM copies WHERE copied_at < now();`, 3},
+		{"the order of two stored times", queue + queue + `DELETE FROM jobs WHERE queued_at < (SELECT max(queued_at) FROM jobs);`, 3},
+		{"dynamic SQL", queue + `CALL run_sql('SELECT start_jobs()');`, 2},
+	} {
+		f.run(test.name, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(test.script), "ERROR")
+			b.requireRemedy(test.statementNumber, "one now()")
+			b.propose(model.DraftOptions{Literal: []int{test.statementNumber}})
+		})
+	}
+	for name, script := range map[string]string{
+		"one transaction":            `BEGIN;` + queue + `SELECT start_jobs(); COMMIT;`,
+		"times that are only stored": queue + `UPDATE jobs SET state = 'a'; UPDATE jobs SET state = 'b', updated_at = now(); SELECT queued_at FROM jobs;`,
+		"one clock reading":          queue + `DELETE FROM jobs WHERE queued_at < '2020-01-01';`,
+	} {
+		f.run(name, func(_ *testing.T, b *testBranch) {
+			b.runPsql(script)
+			b.propose(model.DraftOptions{})
+		})
+	}
+}

@@ -1,0 +1,87 @@
+package record
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/sql/catalog"
+)
+
+// The kinds of storedCode.
+const (
+	codeFunction = "function"
+	// codeOpaqueFunction is in a procedural language that pgland cannot parse.
+	codeOpaqueFunction = "opaque function"
+	codeView           = "view"
+	codeRule           = "rule"
+	codeTrigger        = "trigger"
+	codePolicy         = "policy"
+	codeDefault        = "default"
+	codeUniqueColumn   = "unique column"
+	// codeParent and codeChild name a relation's direct parent or child, by inheritance or partitioning.
+	codeParent = "parent"
+	codeChild  = "child"
+	// codeCascade names a table that a foreign key's action can write.
+	codeCascade = "cascade"
+)
+
+// codeKey has a kind, and the unqualified name of a function or a relation.
+type codeKey struct{ kind, owner string }
+
+// storedCode is a part of the schema that a statement can run or reach without naming it.
+type storedCode struct {
+	// name is that of a column or of a related table.
+	name string
+	sql  string
+}
+
+const storedCodeQuery = `
+	WITH relations AS (SELECT c.oid, relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE pgland.is_user_schema(nspname))
+	SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque function' END, proname::text, '', pg_get_functiondef(p.oid)
+	FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+	WHERE lanname NOT IN ('c', 'internal') AND pgland.is_user_schema(nspname)
+	UNION ALL SELECT CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END, relname, '', pg_get_ruledef(w.oid) FROM pg_rewrite w JOIN relations r ON r.oid = ev_class
+	UNION ALL SELECT 'trigger', relname, '', pg_get_triggerdef(t.oid) FROM pg_trigger t JOIN relations r ON r.oid = tgrelid
+	WHERE NOT tgisinternal AND NOT starts_with(tgname, 'pgland_')
+	UNION ALL SELECT 'policy', relname, '', 'SELECT WHERE ' || pg_get_expr(polqual, polrelid) FROM pg_policy JOIN relations r ON r.oid = polrelid WHERE polqual IS NOT NULL
+	UNION ALL SELECT 'default', relname, attname::text, 'SELECT ' || coalesce(pg_get_expr(adbin, adrelid), typdefault)
+	FROM pg_attribute JOIN relations r ON r.oid = attrelid JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+	WHERE adbin IS NOT NULL AND attgenerated = '' OR adbin IS NULL AND typdefaultbin IS NOT NULL
+	UNION ALL SELECT 'unique column', relname, attname::text, ''
+	FROM pg_index JOIN relations r ON r.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indisunique OR indisexclusion
+	UNION ALL SELECT kind, owner, name, '' FROM pg_inherits JOIN relations c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent,
+	  LATERAL (VALUES ('parent', c.relname, p.relname), ('child', p.relname, c.relname)) links (kind, owner, name)
+	UNION ALL SELECT 'cascade', p.relname, c.relname, '' FROM pg_constraint JOIN relations c ON c.oid = conrelid JOIN relations p ON p.oid = confrelid
+	WHERE confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r')`
+
+func loadStoredCode(ctx context.Context, database catalog.Querier) (map[codeKey][]storedCode, error) {
+	rows, _ := database.Query(ctx, storedCodeQuery)
+	loaded := map[codeKey][]storedCode{}
+	var key codeKey
+	var code storedCode
+	_, err := pgx.ForEachRow(rows, []any{&key.kind, &key.owner, &code.name, &code.sql}, func() error {
+		loaded[key] = append(loaded[key], code)
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the functions, views and triggers: %w", err)
+	}
+	return loaded, nil
+}
+
+// listRelatives returns relation, followed by its descendants for codeChild, or by its ancestors for codeParent.
+func (s *Schema) listRelatives(relation, kind string) []string {
+	relatives := []string{relation}
+	isListed := map[string]bool{relation: true}
+	for index := 0; index < len(relatives); index++ {
+		for _, relative := range s.code[codeKey{kind, relatives[index]}] {
+			if !isListed[relative.name] {
+				isListed[relative.name] = true
+				relatives = append(relatives, relative.name)
+			}
+		}
+	}
+	return relatives
+}
