@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -15,6 +16,8 @@ import (
 const (
 	MaxKeyBytes     = 255
 	MaxPayloadBytes = 256 << 10
+	// maxPayloadDepth leaves room for the reports that embed a payload, which encoding/json decodes up to 10,000 levels.
+	maxPayloadDepth = 1000
 )
 
 // ValidateEffect returns an error if effect could never be delivered. The
@@ -55,11 +58,35 @@ func validatePayload(destinationType string, payload json.RawMessage) error {
 		return fmt.Errorf("payload has %d bytes, and the limit is %d", len(payload), MaxPayloadBytes)
 	case !json.Valid(payload):
 		return errors.New("payload is not valid JSON")
+	case nestsTooDeeply(payload):
+		return fmt.Errorf("payload nests more than %d levels of arrays and objects", maxPayloadDepth)
 	case destinationType == TypeSMTP:
 		_, err := parseEmail(payload)
 		return err
 	}
 	return nil
+}
+
+// nestsTooDeeply takes valid JSON.
+func nestsTooDeeply(payload json.RawMessage) bool {
+	if len(payload) <= 2*maxPayloadDepth {
+		return false
+	}
+	decoder := json.NewDecoder(bytes.NewReader(payload))
+	decoder.UseNumber()
+	for depth := 0; depth <= maxPayloadDepth; {
+		token, err := decoder.Token()
+		if err != nil {
+			return false
+		}
+		switch token {
+		case json.Delim('['), json.Delim('{'):
+			depth++
+		case json.Delim(']'), json.Delim('}'):
+			depth--
+		}
+	}
+	return true
 }
 
 func isPrintableASCII(text string) bool {

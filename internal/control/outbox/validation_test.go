@@ -56,6 +56,7 @@ func TestValidateEffect(t *testing.T) {
 		{"webhook", "k", ``, "payload is NULL"},
 		{"webhook", "k", `{`, "not valid JSON"},
 		{"webhook", "k", `"` + strings.Repeat("x", MaxPayloadBytes) + `"`, "the limit is 262144"},
+		{"webhook", "k", strings.Repeat(`{"a": [`, 501) + strings.Repeat("]}", 501), "nests more than 1000 levels"},
 		{"email", "k", `[]`, "must be an object"},
 		{"email", "k", `{"to": null, "subject": "", "body": ""}`, `"to" must be a string`},
 		{"email", "k", `{"to": [], "subject": "", "body": ""}`, "has 0 addresses"},

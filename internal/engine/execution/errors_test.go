@@ -7,7 +7,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/model"
 )
@@ -31,4 +33,16 @@ func TestErrorsThatOtherSessionsCauseAreNoRefusals(t *testing.T) {
 		err := new(execution.Program).TranslateError(execution.Step{}, &pgconn.PgError{SeverityUnlocalized: "ERROR", Code: test.code, Routine: test.routine})
 		assert.Equal(t, test.isRefusal, errors.As(err, new(*model.Refusal)), test.routine)
 	}
+}
+
+func TestLargeErrorIsATruncatedRefusal(t *testing.T) {
+	t.Parallel()
+	session := connectRunner(t, installtest.NewDatabase(t, ""))
+	_, err := tryRehearsal(t, session, `DO $$ BEGIN RAISE '%', repeat('é', 3000000) USING DETAIL = 'the detail', HINT = repeat('x', 50000); END $$`)
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	require.True(t, isRefusal, "%.200v", err)
+	require.Less(t, len(refusal.Message)+len(refusal.Hint), 20_000)
+	assert.Contains(t, refusal.Message, "éé...: the detail")
+	assert.Equal(t, pgerrcode.RaiseException, refusal.SQLState)
+	rehearseSource(t, session, `SELECT 1`)
 }

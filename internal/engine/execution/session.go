@@ -109,6 +109,7 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config = config.Copy()
 	// Unnamed statements cost no extra round trip, and a proposal cannot replace them.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
+	limitMessages(&config.Config)
 	session := &Session{}
 	config.OnNotice = session.handleNotice
 	// The parameters of the server's URL and environment, such as PGTZ, are not the role's.

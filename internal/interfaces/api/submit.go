@@ -90,6 +90,9 @@ func (a *API) submitProposal(ctx context.Context, current *call, input *submitIn
 	if err != nil {
 		return nil, err
 	}
+	// A large file can take longer to parse than the timeout allows, so that starts again.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limits.DatabaseTimeout.Duration())
+	defer cancel()
 	if file.IsErasure && !current.principal.HasScope(auth.ScopeForget) {
 		return nil, newProblem(model.ErrorForbidden, "pgland:erasure needs the scope %q, and the token has %q", auth.ScopeForget, current.principal.Scopes)
 	}

@@ -2,7 +2,6 @@ package proposal
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/pgland/pgland/internal/sql/proposal/psql"
@@ -31,11 +30,13 @@ func (p *fileParser) extractSQL(script string) error {
 	var text strings.Builder
 	hasPendingSQL := false
 	scriptLength := 0
+	omittedLineCount := 0
 	for segment := range psql.NewScanner(script).ListSegments {
 		switch segment.Kind {
 		case psql.SegmentData:
 			p.dataSegments = append(p.dataSegments, segment)
-			p.newlineOffsets = append(p.newlineOffsets, slices.Repeat([]int{text.Len() - 1}, psql.CountLineEndings(segment.Text))...)
+			omittedLineCount += psql.CountLineEndings(segment.Text)
+			p.omittedLines = append(p.omittedLines, omittedLines{offset: text.Len() - 1, totalCount: omittedLineCount})
 		case psql.SegmentCommand:
 			replacement := p.translateCommand(segment, hasPendingSQL, text.Len())
 			p.results.tracker.AddSQL(replacement)
@@ -54,8 +55,7 @@ func (p *fileParser) extractSQL(script string) error {
 		}
 	}
 	p.text = text.String()
-	p.newlineOffsets = append(p.newlineOffsets, listNewlineOffsets(p.text)...)
-	slices.Sort(p.newlineOffsets)
+	p.newlineOffsets = listNewlineOffsets(p.text)
 	return nil
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/ianaindex"
+
+	"github.com/pgland/pgland/internal/sql/proposal/psql"
 )
 
 // encodingNameReplacer converts PostgreSQL's names of encodings to IANA's, where they differ.
@@ -38,7 +40,7 @@ func DecodeData(source []byte, encoding string) (string, error) {
 		source, _ = characterSet.NewDecoder().Bytes(source) // A decoder replaces an invalid byte instead of failing.
 		index := strings.IndexRune(string(source), '\uFFFD')
 		if index >= 0 {
-			return "", newError(len(splitLines(string(source[:index]))), "the line is not valid in the ENCODING %.60q", encoding)
+			return "", newError(psql.CountLineEndings(string(source[:index]))+1, "the line is not valid in the ENCODING %.60q", encoding)
 		}
 	}
 	text, err := Decode(source)

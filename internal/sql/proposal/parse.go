@@ -26,6 +26,8 @@ type fileParser struct {
 	// text is the file's SQL, without meta-commands and data.
 	text           string
 	newlineOffsets []int
+	// omittedLines describes the data of each COPY, which text lacks.
+	omittedLines []omittedLines
 	// dataSegments holds the data of the COPY statements that are not parsed yet.
 	dataSegments []psql.Segment
 	file         File
@@ -122,9 +124,9 @@ func Decode(source []byte) (string, error) {
 		return "", newError(0, "cannot decode the file: %v", err)
 	}
 	text := string(decoded)
-	for index, line := range splitLines(text) {
-		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
-			return "", newError(index+1, "the line is not valid UTF-8 or contains a NUL byte; save the file as UTF-8")
+	for offset, character := range text {
+		if character == 0 || character == utf8.RuneError && !strings.HasPrefix(text[offset:], string(utf8.RuneError)) {
+			return "", newError(psql.CountLineEndings(text[:offset])+1, "the line is not valid UTF-8 or contains a NUL byte; save the file as UTF-8")
 		}
 	}
 	return text, nil
@@ -148,9 +150,16 @@ func listNewlineOffsets(text string) (offsets []int) {
 }
 
 func (p *fileParser) getLine(offset int) int {
-	index, _ := slices.BinarySearch(p.newlineOffsets, offset)
-	return index + 1
+	lineCount, _ := slices.BinarySearch(p.newlineOffsets, offset)
+	index, _ := slices.BinarySearchFunc(p.omittedLines, offset, func(lines omittedLines, offset int) int { return lines.offset - offset })
+	if index > 0 {
+		lineCount += p.omittedLines[index-1].totalCount
+	}
+	return lineCount + 1
 }
+
+// omittedLines are lines of the file that follow an offset of its SQL. totalCount includes the earlier ones.
+type omittedLines struct{ offset, totalCount int }
 
 // splitSections applies the directives that set an option, and splits the text
 // at the others. Text before the first of those belongs to the change.

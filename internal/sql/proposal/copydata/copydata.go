@@ -6,10 +6,14 @@ package copydata
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 )
+
+// maxFieldCount is PostgreSQL's limit on the columns of a table.
+const maxFieldCount = 1600
 
 // Format holds the options of COPY that determine how data is divided into fields.
 type Format struct {
@@ -46,6 +50,9 @@ func (r *Reader) ReadRow() (row []Field, err error) {
 		r.Rest = r.Rest[length:]
 		if r.Rest == "" || r.Rest[0] != r.Format.Delimiter {
 			return row, r.skipLineEnding()
+		}
+		if len(row) == maxFieldCount {
+			return nil, fmt.Errorf("the row has more than %d fields", maxFieldCount)
 		}
 		r.Rest = r.Rest[1:]
 	}
