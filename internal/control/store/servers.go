@@ -161,7 +161,12 @@ type Status struct {
 	OpenCounts map[model.State]int64
 	// IsIdle is true while the change feed is stopped after idle_timeout, or being started.
 	IsIdle bool
+	// StalledRewrites has the landed proposals whose swapped rows have waited for their rewrite without progress for RewriteStallTimeout.
+	StalledRewrites []string
 }
+
+// RewriteStallTimeout exceeds the time for which a rewrite waits for the cleanup of its swap.
+const RewriteStallTimeout = time.Minute
 
 // GetStatus returns the newest server of each name, and the open proposals.
 func (s *Store) GetStatus(ctx context.Context) (Status, error) {
@@ -176,6 +181,9 @@ func (s *Store) GetStatus(ctx context.Context) (Status, error) {
 		FROM (SELECT state, count(*) FROM pgland.proposals WHERE state IN ` + openStates + ` GROUP BY state) counts`).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&status.OpenCounts) })
 	batch.Queue(`SELECT is_feed_stopped FROM pgland.gate_state`).QueryRow(func(row pgx.Row) error { return row.Scan(&status.IsIdle) })
+	batch.Queue(`SELECT proposal_id FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs j ON j.id = job_id JOIN pgland.verdicts USING (proposal_id)
+		WHERE j.transaction_id IS NOT NULL GROUP BY 1 HAVING max(greatest(decided_at, progressed_at)) < now() - $1::interval ORDER BY 1`, RewriteStallTimeout,
+	).Query(collectInto(&status.StalledRewrites, pgx.RowTo[string]))
 	err := s.pool.SendBatch(ctx, batch).Close()
 	return status, err
 }

@@ -101,7 +101,7 @@ func (j *job) prepareStatements(ctx context.Context, connection *pgx.Conn, isWor
 		}
 	}
 	if isWorker {
-		statements = append(statements, j.keptWorkspaces.deleteSQL)
+		statements = append(statements, j.keptWorkspaces.deleteSQL, j.keptWorkspaces.requireEmptySQL)
 	}
 	for index := 0; !isWorker && index < len(j.inPlaceScripts); index++ {
 		statements = append(statements, j.inPlaceScripts[index].loadChanges, j.inPlaceScripts[index].write)

@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/model"
 )
 
@@ -34,19 +34,13 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 		b.job.restoreTableNames(refusal)
 		// A table's constraint is violated only by a row that the step writes.
 		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
-		if refusal.Reason == model.ReasonSQLError && (!isCausedByRow(refusal.SQLState) || mayBeEager) {
+		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager) {
 			declination := newDeclination("that fails: %s", refusal.Message)
 			declination.SQLState = refusal.SQLState
 			return declination
 		}
 		return err
 	})
-}
-
-// isCausedByRow is false for an SQLSTATE that the rewriting or the workspace may have caused.
-func isCausedByRow(code string) bool {
-	return pgerrcode.IsDataException(code) || pgerrcode.IsIntegrityConstraintViolation(code) ||
-		pgerrcode.IsCardinalityViolation(code) || pgerrcode.IsPLpgSQLError(code)
 }
 
 // restoreTableNames replaces the names of temporary tables in an error's text.

@@ -69,6 +69,10 @@ func (s *Stager) detachJob(ctx context.Context, control *pgx.Conn, jobID int64) 
 		return err
 	}
 	if !isAbandoned {
+		err = s.startDelayedRewrites(ctx, control, jobID)
+		if err != nil {
+			return err
+		}
 		isPassed, err := s.isSwapVisible(ctx, control, jobID)
 		if err != nil || !isPassed {
 			return err

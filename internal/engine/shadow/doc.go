@@ -23,8 +23,8 @@
 //     visible in job.repairedSnapshot. Derived tables have logs too, and units form no
 //     cycle. The logs are transactional, so commit order and visibility order play no part.
 //     In a long copy, this applies only to the keys that are staged so far.
-//  3. The tally is set per key, never added to. A repair that is rolled back
-//     leaves its keys in the log, so the next one overwrites what it recorded.
+//  3. The tally is set per key, never added to. It has the results of committed
+//     repairs, and those of the landing's fence only until that is rolled back.
 //  4. Only the swap changes what customers see, and it commits with the verdict.
 //     Any failure before it merely abandons the job.
 //  5. The catalog ignores snapshots, so one from before the swap reads the new

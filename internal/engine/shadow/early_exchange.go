@@ -87,8 +87,10 @@ func (s *swap) runWholeRound(ctx context.Context, worker *execution.Session) err
 	batch.areMarksLocked = true
 	batch.queueEntry()
 	batch.Queue(selectSnapshotsSQL).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &ownSnapshot) })
-	batch.queueLoggedKeys(s.repairedSnapshot)
-	batch.queueWorkerRepair(batch.queueRepair)
+	batch.queueWorkerRepair(func() {
+		batch.queueLoggedKeys(s.repairedSnapshot)
+		batch.queueRepair()
+	})
 	err = batch.commit(ctx, worker)
 	if err == nil {
 		s.repairedSnapshot = ownSnapshot

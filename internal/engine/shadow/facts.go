@@ -28,6 +28,7 @@ type tableFacts struct {
 	Triggers         []routine.TriggerRecord `json:"triggers"`
 	PartitionColumns []string                `json:"partition_columns"`
 	CanInsert        bool                    `json:"can_insert"`
+	IsPublished      bool                    `json:"is_published"`
 	Restriction      string                  `json:"restriction"`
 }
 

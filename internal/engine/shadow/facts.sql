@@ -106,6 +106,7 @@ SELECT json_build_object(
     FROM pg_trigger t JOIN tree ON tree.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)),
   'partition_columns', ARRAY(SELECT DISTINCT attname FROM columns JOIN pg_partitioned_table ON partrelid = attrelid AND attnum = ANY (partattrs)),
+  'is_published', pgland_shadow.is_published($1::oid::regclass),
   'can_insert', has_table_privilege($1::oid, 'INSERT'),
   'restriction', coalesce(
     (SELECT format('role "%s" cannot read all of it', current_user) WHERE NOT has_table_privilege($1::oid, 'SELECT')),

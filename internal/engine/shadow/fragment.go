@@ -23,6 +23,8 @@ type fragment struct {
 	// liveColumns has, for each column that is a copy of one in the owner's live row, the name of that.
 	liveColumns map[string]string
 	triggers    []*routine.Trigger
+	// isAddingTriggers is true while the planner adds those, which can insert into the fragment again.
+	isAddingTriggers bool
 	// hasDirectRows and hasTriggerRows say whether statements and triggers insert its rows.
 	hasDirectRows  bool
 	hasTriggerRows bool
@@ -63,13 +65,22 @@ func isLossless(source, destination catalog.Column) bool {
 
 // addInsertedRows is addToFragment for an insert that uses t's defaults and fires its triggers.
 func (p *planner) addInsertedRows(ctx context.Context, t *table, owner *unit, liveColumns map[string]string) (*fragment, error) {
-	isNested := slices.ContainsFunc(t.fragments, func(earlier *fragment) bool { return earlier.owner == owner && earlier.lastPosition == p.getPosition() })
 	added := p.addToFragment(t, owner, liveColumns)
 	p.addGenerations(generation{owner: owner, target: t}, routine.Traits{ReadsClock: t.defaultTraits.ReadsClock}, t.sequenceOIDs)
-	if t.isLocal || isNested {
+	if t.isLocal {
 		return added, nil
 	}
+	rows := piece{table: t, fragment: added}
 	var err error
+	// The lookups of an earlier insert can rely on liveColumns that this one lacks, so each insert gets its own.
+	if added.isAddingTriggers {
+		for index := 0; err == nil && index < len(added.triggers); index++ {
+			err = p.addTriggerLookups(ctx, rows, added.triggers[index], added.triggers)
+		}
+		return added, err
+	}
+	added.isAddingTriggers = true
+	defer func() { added.isAddingTriggers = false }()
 	added.triggers, err = p.inspectTriggers(ctx, t, p.program.Catalog.ListLeaves(t.OID), routine.Writes{Inserts: true})
 	if err != nil {
 		return nil, err
@@ -78,7 +89,7 @@ func (p *planner) addInsertedRows(ctx context.Context, t *table, owner *unit, li
 		p.mirrorRestriction = "it fires an INSERT trigger"
 		maps.DeleteFunc(added.liveColumns, func(name, _ string) bool { return slices.Contains(trigger.AssignedColumns, name) })
 	}
-	return added, p.addTriggers(ctx, piece{table: t, fragment: added}, added.triggers)
+	return added, p.addTriggers(ctx, rows, added.triggers)
 }
 
 func (f *fragment) listOriginKey() []string {

@@ -25,6 +25,9 @@ const volatileReadersSQL = `
 	CREATE FUNCTION read_dynamic(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN EXECUTE '/* comment */ ` + readPointsSQL + `' INTO seen; END$$;
 	CREATE FUNCTION read_in_sql() RETURNS bigint LANGUAGE sql AS '` + readPointsSQL + `';
 	CREATE FUNCTION write_points(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN UPDATE accounts SET document = 'create' WHERE id = 1 RETURNING points INTO seen; END$$;
+	CREATE FUNCTION read_literal() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT points FROM accounts WHERE id = 1 AND status NOT IN ('create', 'into')); END$$;
+	CREATE FUNCTION store_quoted() RETURNS void LANGUAGE sql AS $$SELECT id AS "a'b" INTO TEMP stored FROM open_accounts AS "c'd"$$;
+	CREATE FUNCTION store_commented() RETURNS void LANGUAGE sql AS $$SELECT id /* ' */ INTO TEMP stored FROM open_accounts /* ' */$$;
 	CREATE FUNCTION read_xml() RETURNS xml LANGUAGE plpgsql AS $$BEGIN RETURN query_to_xml('` + readPointsSQL + `', true, true, ''); END$$;
 	CREATE FUNCTION store_view() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE stored AS TABLE open_accounts; END';
 	CREATE FUNCTION store_in_sql() RETURNS void LANGUAGE sql AS 'SELECT * INTO TEMP stored FROM open_accounts';`
@@ -46,6 +49,9 @@ func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 		`SELECT read_loop()`:        "1",
 		`SELECT read_dynamic()`:     "1",
 		`SELECT read_in_sql()`:      "1",
+		`SELECT read_literal()`:     "1",
+		`SELECT store_quoted()`:     failure,
+		`SELECT store_commented()`:  failure,
 		`SELECT write_points()`:     "1",
 		`DO 'BEGIN PERFORM FROM accounts WHERE points = 1; ASSERT FOUND; END'`: "",
 		`ANALYZE accounts`:                                "",

@@ -88,6 +88,8 @@ type fixture struct {
 	// afterMirrorStart and beforeSwap, if set, are called once: right after the start
 	// of a mirror, and between the last round and the landing's fence.
 	afterMirrorStart, beforeSwap func()
+	// beforeFence, if set, is called once, before the next fence of any kind.
+	beforeFence func()
 	// afterFence, if set, is called once, when a fence has ended.
 	afterFence func()
 	// afterProgress, if set, receives each report of progress.
@@ -161,6 +163,7 @@ func (f *fixture) observeFence(started fence.Fence) (observeEnd func()) {
 			call()
 		}
 	}
+	callOnce(&f.beforeFence, "true")
 	callOnce(&f.beforeSwap, isReadySQL)
 	return func() {
 		callOnce(&f.afterMirrorStart, isMirrorRunningSQL)

@@ -2,11 +2,13 @@ package shadow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
@@ -16,12 +18,15 @@ import (
 
 // A table that only receives rows need not be copied. Its fragments are kept in derived tables, and the
 // landing's transaction inserts them before its fence. Inside the fence it applies their later changes.
+// It deletes no row from a published table: few rows are inserted inside the fence, and otherwise such a change fails the attempt.
 
 const (
 	// maxInPlaceInserts keeps the landing's transaction, which slows a hot row, to a few seconds.
 	maxInPlaceInserts = 200_000
 	// insertCostRatio is about how many rows can be copied in the time that all attempts take to insert one.
 	insertCostRatio = 10
+	// maxViolationCount is the number of attempts that an outdated inserted row may fail.
+	maxViolationCount = 3
 )
 
 // chooseInPlaceTables leaves at least one table to be swapped.
@@ -130,7 +135,7 @@ func (p *plan) newInPlaceScript(f *fragment, jobID int64) inPlaceScript {
 			SELECT pgland_shadow.write_in_place($1, $2, %[4]d::oid, '%s()', array_agg(table_oid), array_agg(location))
 			FROM withdrawn HAVING EXISTS (SELECT FROM %[3]s)`, located, digest, pending, t.OID, function),
 		clear:   `TRUNCATE ` + pending,
-		isEarly: !p.readsLiveRows(t),
+		isEarly: !p.readsLiveRows(t) && (!t.facts.IsPublished || p.expected.getWrites(t.Table).Inserted > p.limits.maxFencedInserts),
 	}
 }
 
@@ -175,13 +180,26 @@ func (j *job) queueEarlyInserts(batch *pgx.Batch, isFirst bool) {
 
 // readEarlyInsert allows some more tries after a constraint's violation, because the staged row may be outdated.
 func (j *job) readEarlyInsert(rows pgx.Rows) error {
-	const maxViolationCount = 3
 	rows.Close()
 	if !pgerrcode.IsIntegrityConstraintViolation(sqlstate.GetCode(rows.Err())) || j.violationCount == maxViolationCount {
-		return rows.Err()
+		return j.readInPlaceWrite(rows)
 	}
 	j.violationCount++
 	return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: "a staged row no longer meets a constraint"}
+}
+
+// readInPlaceWrite allows some more tries if a row in a published table is outdated, and then declines the change.
+func (j *job) readInPlaceWrite(rows pgx.Rows) error {
+	rows.Close()
+	failure, _ := errors.AsType[*pgconn.PgError](rows.Err())
+	switch {
+	case failure == nil || failure.Code != sqlstate.Unsupported:
+		return rows.Err()
+	case j.violationCount == maxViolationCount:
+		return newDeclination("%s", failure.Message)
+	}
+	j.violationCount++
+	return &landing.ContentionError{Kind: landing.ContentionTimeout, Detail: failure.Message}
 }
 
 // queueFencedInserts follows the last repair.
@@ -193,6 +211,6 @@ func (b *stagingBatch) queueFencedInserts() {
 		} else {
 			b.Queue(s.loadAll)
 		}
-		b.Queue(s.write, b.job.id, b.job.secret)
+		b.Queue(s.write, b.job.id, b.job.secret).Query(b.job.readInPlaceWrite)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/testing/pgtest"
@@ -83,4 +84,48 @@ func TestReplacedRowFollowsTheOverwriteRule(t *testing.T) {
 	if assert.ErrorAs(t, err, &refusal) {
 		assert.Contains(t, refusal.Message, "public.totals whose column note has changed since the rehearsal")
 	}
+}
+
+func TestPublishedTableGetsNoRowThatIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	const schema = itemsSQL + `CREATE TABLE entries (item_id int, value int); CREATE PUBLICATION warehouse FOR TABLE entries WITH (publish = 'insert');`
+	for name, lastID := range map[string]string{"inside the fence": "5", "before the fence": "600"} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: schema})
+			current := f.stage(f.submit(incrementSQL + `INSERT INTO entries SELECT id, value FROM items WHERE id <= ` + lastID))
+			f.beforeSwap = func() { f.write(`UPDATE items SET value = 70 WHERE id = 1`) }
+			f.requireLanded(current)
+
+			assert.Equal(t, "71", f.queryText(`SELECT value FROM entries WHERE item_id = 1`))
+			f.Exec(t, `CREATE EXTENSION pageinspect`)
+			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM generate_series(0, pg_relation_size('entries') / 8192 - 1) page,
+				heap_page_items(get_raw_page('entries', page)) WHERE t_xmax <> '0' AND pg_xact_status(t_xmax::text::xid8) = 'committed'`), "deleted rows")
+		})
+	}
+}
+
+func TestPublishedRowsThatKeepChangingAreDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (item_id int, value int); CREATE PUBLICATION warehouse FOR TABLE entries;`})
+	current := f.stage(f.submit(incrementSQL + `INSERT INTO entries SELECT id, value FROM items WHERE id <= 600`))
+	var changeSource func()
+	changeSource = func() {
+		f.write(`UPDATE items SET value = value + 1 WHERE id = 1`)
+		f.beforeSwap = changeSource
+	}
+	f.beforeSwap = changeSource
+	_, err := f.finish(current)
+	var refusal *model.Refusal
+	require.ErrorAs(t, err, &refusal)
+	assert.Equal(t, model.ReasonUnsupported, refusal.Reason)
+	assert.Contains(t, refusal.Message, "published table public.entries")
+}
+
+func TestOutdatedInsertIsWithdrawnFromAnAppendOnlyTable(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (item_id int, value int); REVOKE UPDATE, DELETE ON entries FROM app;`})
+	current := f.stage(f.submit(incrementSQL + `INSERT INTO entries SELECT id, value FROM items WHERE id <= 2`))
+	f.beforeSwap = func() { f.write(`UPDATE items SET value = 70 WHERE id = 1`) }
+	defer current.Close(t.Context())
+	_, err := current.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, "{71,3}", f.queryText(`SELECT array_agg(value ORDER BY item_id) FROM entries`))
 }

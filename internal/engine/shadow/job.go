@@ -286,7 +286,11 @@ func (j *job) openWorkers(ctx context.Context, connect func(context.Context) (*e
 
 // setUpWorker gives a new session its settings and a workspace, whose ON COMMIT action is onCommit.
 func (j *job) setUpWorker(ctx context.Context, connection *pgx.Conn, onCommit string) error {
-	_, err := connection.Exec(ctx, setBuffersSQL+`; SET lock_timeout = '500ms'; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`)
+	sql := setBuffersSQL + `; SET transaction_timeout = '30s'; SELECT pgland_shadow.compress_wal('lz4')`
+	if !j.routines.MayCatchLockTimeout() {
+		sql += `; SET lock_timeout = '500ms'`
+	}
+	_, err := connection.Exec(ctx, sql)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,9 @@ const (
 	clearingPosition = "0"
 
 	formatClearingSQL = `SELECT 'TRUNCATE ' || string_agg(oid::regclass::text, ', '),
-		  'WITH ' || string_agg(format('%I AS (DELETE FROM %s)', 'deleted_' || oid, oid::regclass), ', ') || ' SELECT'
+		  'WITH ' || string_agg(format('%I AS (DELETE FROM %s)', 'deleted_' || oid, oid::regclass), ', ') || ' SELECT',
+		  format('SELECT pgland_shadow.decline_change(%L, %L) WHERE ', 'a staging session has rows of an earlier repair', 'Submit the proposal again.')
+		    || string_agg(format('EXISTS (SELECT FROM %s)', oid::regclass), ' OR ')
 		FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND relkind = 'r'`
 )
 
@@ -28,6 +30,8 @@ const (
 type keptWorkspaces struct {
 	truncateSQL string
 	deleteSQL   string
+	// requireEmptySQL fails if a relation of the workspace has a row.
+	requireEmptySQL string
 	// hasRows is true from a locking round, which leaves its rows so that it ends sooner, until clearWorkspaces.
 	hasRows bool
 	// keyCount is the number of keys that were repaired since the last truncation.
@@ -59,10 +63,14 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 	err := group.Wait()
 	j.keptWorkspaces.keyCount = 0
 	if err == nil && j.keptWorkspaces.truncateSQL == "" {
-		err = j.workers[0].GetConnection().QueryRow(ctx, formatClearingSQL).Scan(&j.keptWorkspaces.truncateSQL, &j.keptWorkspaces.deleteSQL)
+		err = j.workers[0].GetConnection().QueryRow(ctx, formatClearingSQL).Scan(&j.keptWorkspaces.truncateSQL, &j.keptWorkspaces.deleteSQL, &j.keptWorkspaces.requireEmptySQL)
 	}
 	for index := 0; err == nil && index < len(j.workers); index++ {
-		_, err = j.workers[index].GetConnection().Prepare(ctx, j.keptWorkspaces.deleteSQL, j.keptWorkspaces.deleteSQL)
+		connection := j.workers[index].GetConnection()
+		_, err = connection.Prepare(ctx, j.keptWorkspaces.deleteSQL, j.keptWorkspaces.deleteSQL)
+		if err == nil {
+			_, err = connection.Prepare(ctx, j.keptWorkspaces.requireEmptySQL, j.keptWorkspaces.requireEmptySQL)
+		}
 	}
 	if err != nil {
 		// Only some workers may have a workspace.
@@ -80,8 +88,11 @@ func (j *job) limitWorkspaces(ctx context.Context, keyCount int64) error {
 	return j.resetWorkspaces(ctx)
 }
 
-// queueWorkerRepair calls queueWrites, which repairs keys in a worker's workspace, and empties that.
+// queueWorkerRepair calls queueWrites, which loads and repairs keys in a worker's workspace. That is empty before and after.
 func (b *stagingBatch) queueWorkerRepair(queueWrites func()) {
+	if b.job.keptWorkspaces.requireEmptySQL != "" {
+		b.Queue(b.job.keptWorkspaces.requireEmptySQL)
+	}
 	b.queueKeepingMarks(queueWrites)
 	if !b.job.keptWorkspaces.hasRows {
 		b.job.keptWorkspaces.queueClearing(b.Batch)

@@ -1,6 +1,7 @@
 package shadow_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 )
 
@@ -151,8 +153,23 @@ func TestLongCopyResumesOnAPromotedStandby(t *testing.T) {
 			f.Exec(t, `UPDATE pgland.settings SET cluster_size = 1; UPDATE accounts SET balance = 7 WHERE id = 3`)
 		}
 	})
-	f.requireLanded(f.newLanding(request))
+	// The swap waits for the lost nodes, until a server no longer lists them.
+	ctx, stopServer := context.WithTimeout(t.Context(), testTimeout)
+	defer stopServer()
+	f.afterProgress = func(progress string) {
+		if strings.Contains(progress, "does not answer") {
+			stopServer()
+		}
+	}
+	interrupted := f.newLanding(request)
+	_, err := interrupted.Prepare(ctx)
+	require.ErrorIs(t, err, context.Canceled)
 	require.Contains(t, f.progress.Load(), "resumed after")
+	interrupted.Close(ctx)
+	f.stop()
+	f = startLeader(t, f.Database, standby.GetRoleURL(install.ServiceRole, installtest.Password))
+	f.stager.MakeCopiesLong(400, nil)
+	f.requireLanded(f.newLanding(request))
 	assert.Equal(t, "5001 {0,1,3} 1", f.queryText(`SELECT concat_ws(' ', sum(points), array_agg(id ORDER BY id) FILTER (WHERE balance = 7),
 		(SELECT last_job_id FROM pgland_shadow.counter)) FROM accounts`))
 }
@@ -201,6 +218,29 @@ func TestLongCopyGetsANewTimeWithoutBeingRepeated(t *testing.T) {
 			assert.Equal(t, "t 251 251 251 t", f.queryText(`SELECT concat_ws(' ', executed_at > '`+lostAt+`',
 				(SELECT count(*) FROM accounts WHERE updated_at = executed_at), (SELECT count(*) FROM audit_log WHERE created_at = executed_at),
 				(SELECT count(*) FROM ledger WHERE kind = 'credit'), (SELECT (payload::jsonb #>> '{}')::timestamptz = executed_at FROM decrypted_effects)) FROM pgland.verdicts`))
+		})
+	}
+}
+
+// The rows are inserted while the index is not ready, so it has no entry for them.
+func TestRowsThatTheKeysIndexLacksAreNotDropped(t *testing.T) {
+	t.Parallel()
+	for name, isLongCopy := range map[string]bool{"short copy": false, "long copy": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `UPDATE items SET note = repeat('n', 300);`})
+			if isLongCopy {
+				f.stager.MakeCopiesLong(1000, nil)
+			}
+			request := f.submit(incrementSQL)
+			const setReadySQL = `UPDATE pg_index SET indisready = %t WHERE indrelid = 'items'::regclass; UPDATE pg_class SET relname = relname WHERE oid = 'items'::regclass`
+			f.Exec(t, fmt.Sprintf(setReadySQL, false))
+			f.write(`INSERT INTO items VALUES (9001), (9002)`)
+			f.Exec(t, fmt.Sprintf(setReadySQL, true))
+			f.Exec(t, `VACUUM (ANALYZE, INDEX_CLEANUP off) items`)
+			_, err := f.finish(f.newLanding(request))
+
+			assert.Error(t, err)
+			assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM items WHERE value IS NULL`))
 		})
 	}
 }

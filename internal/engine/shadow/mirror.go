@@ -16,6 +16,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
 )
@@ -183,7 +184,7 @@ func (j *job) findFastestTrial(ctx context.Context, t *table) (time.Duration, er
 		switch {
 		case err == nil:
 			fastest = min(fastest, elapsed)
-		case isCausedByRow(sqlstate.GetCode(err)) || isConflict(err):
+		case routine.IsCausedByData(sqlstate.GetCode(err)) || isConflict(err):
 			offset += mirrorTrialKeyStep
 		default:
 			return 0, err

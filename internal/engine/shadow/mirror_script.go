@@ -148,6 +148,21 @@ func (t *table) buildConflictClause() string {
 	return t.expand(` ON CONFLICT ({key}) DO UPDATE SET (%s) = ROW(%s)`, t.formatCopiedColumns(""), t.formatCopiedColumns("excluded"))
 }
 
+// canAdoptMirroredRows is true if no step before the comparison keeps a generated value of an added row,
+// and replacing those rows fires no trigger.
+func (u *unit) canAdoptMirroredRows() bool {
+	hasCopyOrTrigger := slices.ContainsFunc(u.fragments, func(added *fragment) bool {
+		return len(added.triggers) > 0 || (added.table.isLocal && len(added.table.generatedColumns) > 0)
+	})
+	return !hasCopyOrTrigger && !slices.ContainsFunc(u.steps, func(step *stagedStep) bool {
+		if step.derived == nil || step.isQuery() {
+			return false
+		}
+		exported := step.derived.piece.table
+		return exported == nil || slices.ContainsFunc(step.derived.columns, exported.mayBeGenerated)
+	})
+}
+
 // buildMirrorComparison returns the loaded keys for which the mirror's rows differ from those
 // in the workspace. For the others, the mirror's added rows replace the workspace's,
 // so that checks and effects see the generated values that will land.
@@ -164,13 +179,17 @@ func (s *script) buildMirrorComparison(w workspace) string {
 			LATERAL (SELECT * FROM %s k WHERE k.%[2]s = ROW(loaded.*)::text COLLATE "C" OFFSET 0) k, LATERAL (SELECT * FROM {copy} s WHERE {s=k} OFFSET 0) t)`,
 			name, originColumn, target.formatCopiedColumns("t"), s.getKeysName(w), added.getOriginsName(w)))
 		compared := target.listStoredColumns()
-		// The mirror's identifiers are reserved before the customer's write. If they must follow it, they differ, and the fence replaces them.
-		if !s.generatesUnderRowLock {
+		// The mirror's identifiers are reserved before the customer's write. If they must follow it or cannot be adopted, they differ, and the fence replaces them.
+		isAdopted := !s.generatesUnderRowLock && s.canAdoptMirroredRows()
+		if isAdopted {
 			compared = slices.DeleteFunc(compared, target.isAlwaysGenerated)
 		}
 		image := fmt.Sprintf(`SELECT %s, ROW(%d, ROW(%s))::text COLLATE "C" FROM `, originColumn, target.OID, joinColumns("", compared))
 		staged = append(staged, image+name)
 		computed = append(computed, image+added.getName(w))
+		if !isAdopted {
+			continue
+		}
 		adoptions = append(adoptions, target.expand(`, %s_dropped AS (DELETE FROM %s WHERE %s NOT IN (TABLE differing)),
 			%[1]s_adopted AS (INSERT INTO %s ({stored}, %s) SELECT {stored}, %[3]s FROM %[1]s WHERE %[3]s NOT IN (TABLE differing))`, name, added.getName(w), originColumn))
 	}

@@ -47,6 +47,8 @@ type nodeState struct {
 	// InactiveSlot is the physical slot of a standby that is not streaming, and has a logical slot.
 	InactiveSlot string `json:"inactive_slot"`
 	ClusterSize  int    `json:"cluster_size"`
+	// ReplayDelaySeconds is recovery_min_apply_delay.
+	ReplayDelaySeconds float64 `json:"replay_delay_seconds"`
 }
 
 type follower struct {
@@ -148,12 +150,16 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 			upstreams = append(upstreams, n.state.Upstream)
 		}
 	}
+	silentIndex := slices.IndexFunc(l, func(n *node) bool { return n.state == nil })
 	clusterSize := l[primaryIndex].state.ClusterSize
 	switch {
 	case len(followers) > len(upstreams):
 		return describeSilentFollower(followers, upstreams), nil
 	case len(identities) < clusterSize:
 		return fmt.Sprintf("only %d of the cluster's %d nodes answer, and a logical replication slot on another would miss the change", len(identities), clusterSize), nil
+	case silentIndex >= 0:
+		return fmt.Sprintf("the node %s is in pgland's connection string but does not answer, and a logical replication slot on it would miss the change",
+			l[silentIndex].getAddress()), nil
 	case inactiveSlot != "":
 		return fmt.Sprintf("the standby of replication slot %s is not streaming, and has a logical replication slot that could miss the change", inactiveSlot), nil
 	}

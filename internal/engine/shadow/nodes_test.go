@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -242,4 +244,58 @@ func TestWaitingLandingHoldsUpOnlyThoseOnItsTables(t *testing.T) {
 	f.requireLanded(waiting)
 	f.requireLanded(queued)
 	assert.Equal(t, "10000", f.queryText(`SELECT sum(points) FROM accounts`))
+}
+
+func TestListedNodeBeyondTheClusterSizeDelaysTheSwap(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 2, "")
+	current := f.stage(f.submit(addPoint))
+	f.createLogicalSlot(cluster.Standbys[0])
+	cluster.Standbys[0].Stop(t)
+	f.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
+	f.afterProgress = func(progress string) {
+		if strings.Contains(progress, "does not answer") {
+			cluster.Standbys[0].Start(t)
+			f.afterProgress = nil
+		}
+	}
+	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
+	assert.Contains(t, refusal.Message, "slot decoding")
+}
+
+func TestSessionOnADelayedStandbyDoesNotPreventASwapOfTwoTables(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 2, "")
+	f.stager.Config.SnapshotTimeout = duration.Duration(20 * time.Second)
+	delayed := cluster.Standbys[1]
+	f.waitForReplay(delayed)
+	delayed.Exec(t, `ALTER SYSTEM SET hot_standby_feedback = off`)
+	delayed.Exec(t, `ALTER SYSTEM SET recovery_min_apply_delay = '1h'`)
+	require.NoError(t, delayed.Instance.Reload())
+	delayed.Connect(t)
+	f.requireLanded(f.newLanding(f.submit(markedChange)))
+}
+
+// A command that waits for a row of pg_class fails once the swap commits.
+func TestGrantDoesNotWaitForACatalogRowOfTheSwap(t *testing.T) {
+	f := newFixture(t, "")
+	f.Exec(t, `SET event_triggers = off;
+		CREATE OR REPLACE FUNCTION pgland_shadow.finish_swap(yield_keywords text[]) RETURNS void LANGUAGE sql SECURITY DEFINER SET lock_timeout = 0
+		  AS 'SELECT pg_advisory_xact_lock(7) FROM pgland_shadow.jobs WHERE transaction_id = pg_current_xact_id()'`)
+	blocker, migration := f.Connect(t), f.Connect(t)
+	pgtest.Execute(t, blocker, `SELECT pg_advisory_lock(7)`)
+	current := f.stage(f.submit(addPoint))
+	landed := make(chan error, 1)
+	go func() {
+		_, err := f.finish(current)
+		landed <- err
+	}()
+	f.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')`)
+	_, err := migration.Exec(t.Context(), `SET lock_timeout = '2ms'; GRANT SELECT ON ALL TABLES IN SCHEMA public TO pg_checkpoint`)
+	// The watchdog can have ended the fence instead.
+	if failure, hasFailed := errors.AsType[*pgconn.PgError](err); hasFailed {
+		assert.NotContains(t, failure.Where, "while updating tuple")
+	}
+	require.NoError(t, blocker.Close(t.Context()))
+	require.NoError(t, <-landed)
 }

@@ -20,6 +20,8 @@ type projection struct {
 	// alias is the name by which the expressions refer to the row.
 	alias     string
 	condition string
+	// isConjunction is true if PostgreSQL can divide condition into several conjuncts.
+	isConjunction bool
 	// formatParents is nil except for ON DELETE CASCADE. It returns a FROM item for the deleted parent rows, which condition reads.
 	formatParents formatter
 	// values has the expression for each assigned column.
@@ -35,6 +37,7 @@ func newProjection(bound *pg.Node, returned *table) (*projection, error) {
 	clauses := getClauses(bound)
 	projected := &projection{alias: getAlias(clauses.relation), values: map[string]string{}, returned: returned}
 	projected.condition = parts.formatExpression(cmp.Or(bound.GetUpdateStmt().GetWhereClause(), bound.GetDeleteStmt().GetWhereClause()))
+	projected.isConjunction = countNodes[*pg.BoolExpr](*clauses.where) > 0
 	isSupported := countNodes[*pg.A_Star](bound)+countNodes[*pg.SelectStmt](bound)+countNodes[*pg.RangeFunction](bound) == 0
 	for _, node := range bound.GetUpdateStmt().GetTargetList() {
 		isSupported = isSupported && len(node.GetResTarget().Indirection) == 0
@@ -131,7 +134,12 @@ func (p *plan) formatFill(s *script, w workspace, rows string) string {
 		condition = `pgland_has_deleted_parent`
 	}
 	source := `pgland_live ` + alias + ` WHERE ` + condition
-	parts := []string{fmt.Sprintf(`pgland_live AS (%s OFFSET 0)`, rows), t.expand(`pgland_unchanged AS (INSERT INTO {work} ({stored}) SELECT {stored} FROM %s IS NOT TRUE)`, source)}
+	unchanged := source + ` IS NOT TRUE`
+	// As one expression, a conjunction continues after a NULL operand, and is not ordered by cost.
+	if projected.isConjunction {
+		unchanged = `pgland_live ` + alias + ` WHERE NOT EXISTS (SELECT WHERE ` + condition + ` OFFSET 0)`
+	}
+	parts := []string{fmt.Sprintf(`pgland_live AS (%s OFFSET 0)`, rows), t.expand(`pgland_unchanged AS (INSERT INTO {work} ({stored}) SELECT {stored} FROM %s)`, unchanged)}
 	returnedValues := strings.Join(append(slices.Clip(projected.returnedValues), t.formatOrigin(projected.alias)), ", ")
 	written := `SELECT ` + returnedValues + ` FROM ` + source
 	if t.writes.Updates {

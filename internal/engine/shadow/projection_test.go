@@ -47,3 +47,9 @@ func TestErrorOfAProjectedStatementIsARefusal(t *testing.T) {
 	assert.Equal(t, "23514", refusal.SQLState)
 	assert.Equal(t, 2, refusal.Line)
 }
+
+func TestConjunctsOfAProjectedConditionAreEvaluatedAsInWhere(t *testing.T) {
+	const schema = itemsSQL + `ALTER TABLE items ADD kind text DEFAULT 'number'; UPDATE items SET note = id;`
+	f := startScenario(t, scenario{schema: schema})
+	f.requirePlainRowsAfterWrites(schema, `UPDATE items SET value = value + 1 WHERE kind = 'number' AND note::int > 0`, `INSERT INTO items VALUES (0, 0, 'abc', NULL)`)
+}

@@ -56,11 +56,59 @@ func (j *job) countRowsByRange(ctx context.Context, limiter pacer) error {
 		elapsed = time.Since(startedAt)
 		rangeRowCount = min(max(adaptRowCount(rangeRowCount, elapsed, maxBatchDuration), j.limits.minBatchRows), j.limits.maxCountedRows)
 	}
+	for _, count := range counts {
+		err = j.verifyKeyIndex(ctx, count.table, limiter)
+		if err != nil {
+			return err
+		}
+	}
 	j.rowCounts = rowCounts{snapshot: emptySnapshot, differences: map[uint32]int64{}}
 	for _, count := range counts {
 		j.rowCounts.differences[count.table.OID] = count.rowCount
 	}
 	return j.recordCheckpoint(ctx)
+}
+
+// verifyKeyIndex follows the count of t, which has read the same index as the ranges will. It declines the change if the heap
+// has a row that the index lacks. A row leaves its page only with a new index entry, so each transaction takes other pages.
+func (j *job) verifyKeyIndex(ctx context.Context, t *table, limiter pacer) error {
+	const maxPageCount = 10_000
+	var totalPageCount int
+	err := j.control.QueryRow(ctx, `SELECT max(pg_relation_size(oid)) / current_setting('block_size')::integer FROM unnest($1::oid[]) oid`, t.listLeafOIDs()).Scan(&totalPageCount)
+	var elapsed time.Duration
+	for firstPage, pageCount := 0, 1; err == nil && firstPage < totalPageCount; {
+		err = cmp.Or(limiter.wait(ctx, 0, elapsed), j.extendDeadline(ctx))
+		if err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		err = j.verifyPages(ctx, t, firstPage, firstPage+pageCount)
+		elapsed = time.Since(startedAt)
+		firstPage += pageCount
+		pageCount = min(1+adaptRowCount(pageCount, elapsed, maxBatchDuration), 2*pageCount, maxPageCount)
+	}
+	return err
+}
+
+// verifyPages is verifyKeyIndex for the pages from firstPage up to endPage of each leaf.
+func (j *job) verifyPages(ctx context.Context, t *table, firstPage, endPage int) (err error) {
+	sql := t.expand(`SELECT {t.origin} FROM (SELECT {key} FROM {table} WHERE ctid >= $1::text::tid AND ctid < $2::text::tid AND %s OFFSET 0) t
+		WHERE NOT EXISTS (SELECT FROM {table} s WHERE {s=t} OFFSET 0) LIMIT 1`, t.getScopeCondition())
+	var missingKey *string
+	for range maxBatchFailures {
+		batch := j.beginBatch()
+		batch.Queue(sql, fmt.Sprintf("(%d,0)", firstPage), fmt.Sprintf("(%d,0)", endPage)).Query(scanOptional(&missingKey))
+		err = batch.commit(ctx, j.workers[0])
+		if !isConflict(err) {
+			break
+		}
+	}
+	if err == nil && missingKey != nil {
+		refusal := newDeclination("the index %s lacks a row of %s, which a copy would lose", t.getKeyIndex().Name, t.QualifiedName)
+		refusal.Hint = "Rebuild that index with REINDEX."
+		return refusal
+	}
+	return err
 }
 
 // countNextRanges runs one transaction. counts and snapshot are the results of the previous one.

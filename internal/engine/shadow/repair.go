@@ -154,13 +154,15 @@ func (j *job) repairRound(ctx context.Context, stalledCount int) (int64, error) 
 // repairUndivided uses one transaction, whose failure is true of a state that existed.
 func (j *job) repairUndivided(ctx context.Context, current *round) error {
 	batch := current.listing
-	for s, keys := range current.keys {
-		if len(keys) > 0 {
-			batch.Queue(s.loadKeys, keys)
-			batch.loadedScripts = append(batch.loadedScripts, s)
+	batch.queueWorkerRepair(func() {
+		for s, keys := range current.keys {
+			if len(keys) > 0 {
+				batch.Queue(s.loadKeys, keys)
+				batch.loadedScripts = append(batch.loadedScripts, s)
+			}
 		}
-	}
-	batch.queueWorkerRepair(func() { batch.queueRepairOf(batch.loadedScripts) })
+		batch.queueRepairOf(batch.loadedScripts)
+	})
 	err := batch.commit(ctx, j.workers[0])
 	if err == nil {
 		j.repairedSnapshot = current.ownSnapshot
@@ -219,8 +221,10 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 			}
 			startedAt := time.Now()
 			err = j.commitPart(ctx, worker, s, func(batch *stagingBatch) {
-				batch.Queue(s.loadKeys, chunk)
-				batch.queueWorkerRepair(func() { queue(batch, s) })
+				batch.queueWorkerRepair(func() {
+					batch.Queue(s.loadKeys, chunk)
+					queue(batch, s)
+				})
 			}, func(batch *stagingBatch) bool {
 				batch.Queue(s.deferKeys, chunk)
 				return true

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -36,6 +38,8 @@ const (
 	rewriteClaimInterval = 5 * time.Millisecond
 	rewriteRetryDelay    = 2 * time.Second
 	queueStart           = "(0,0)"
+	// After maxRewriteDelay, a rewrite no longer waits for the replaced files to be dropped. An absent standby can keep those for days.
+	maxRewriteDelay = 20 * time.Second
 
 	listRewritesSQL = `SELECT job_id, table_oid, coalesce((pg_identify_object('pg_class'::regclass, table_oid, 0)).identity, ''), role_name::text,
 		  pgland.derive_secret('rewrite of shadow job ' || job_id)
@@ -51,14 +55,23 @@ func (t *table) getsRowVersions() bool {
 
 func (t *table) needsRewrite() bool { return t.isSwapped() && t.getsRowVersions() }
 
+// formatQueuedKey returns the fields of a key in the queue. Unlike its JSON value, a column's text identifies it.
+func (t *table) formatQueuedKey() string {
+	var fields []string
+	for index, column := range t.listKeyColumns("") {
+		fields = append(fields, fmt.Sprintf(`'t%d', pg_catalog.concat(%s)`, index+1, column))
+	}
+	return strings.Join(fields, ", ")
+}
+
 // listKeyEnqueues returns the common table expressions that add the keys of a batch's changed rows to the queues.
 func (u *unit) listKeyEnqueues(w workspace) []string {
 	var enqueues []string
 	addEnqueue := func(t *table, rows string) {
 		if t.needsRewrite() {
-			enqueues = append(enqueues, t.expand(`pgland_enqueued_%d AS (INSERT INTO %s SELECT pg_catalog.json_agg(ROW({key}))
+			enqueues = append(enqueues, t.expand(`pgland_enqueued_%d AS (INSERT INTO %s SELECT pg_catalog.json_agg(pg_catalog.json_build_object(%s))
 				FROM (SELECT {key}, pg_catalog.row_number() OVER () / %d AS pgland_chunk FROM %s) t GROUP BY pgland_chunk ORDER BY pgland_chunk)`,
-				len(enqueues), getObjectName("written", w.jobID, t.OID), rewriteChunkKeys, rows))
+				len(enqueues), getObjectName("written", w.jobID, t.OID), t.formatQueuedKey(), rewriteChunkKeys, rows))
 		}
 	}
 	if u.isMirrored() {
@@ -102,6 +115,17 @@ func (s *Stager) startRewrites(ctx context.Context, control *pgx.Conn, jobID int
 		})
 	}
 	return len(rewrites) > 0, err
+}
+
+// startDelayedRewrites is for a swapped job that old snapshots keep attached. Each rewrite stops at Config.MinFreeGigabytes.
+func (s *Stager) startDelayedRewrites(ctx context.Context, control *pgx.Conn, jobID int64) error {
+	var isDelayed bool
+	err := control.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland_shadow.jobs JOIN pgland.verdicts USING (proposal_id) WHERE id = $1 AND decided_at < now() - $2::interval)`,
+		jobID, maxRewriteDelay).Scan(&isDelayed)
+	if isDelayed {
+		_, err = s.startRewrites(ctx, control, jobID, true)
+	}
+	return err
 }
 
 // rewriteTable makes one pass over the queue. isDone is false if chunks remain, as those with a locked row do.

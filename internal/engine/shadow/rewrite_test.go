@@ -87,10 +87,22 @@ func TestRewriteContinuesAfterAChunkThatFails(t *testing.T) {
 	f := newFixture(t, "")
 	startCleanup, laterID := f.landWithoutCleanup(addPoint)
 	countMissedSQL := `(SELECT count(*) FROM accounts WHERE xmin::text::bigint < ` + laterID + `)`
-	f.Exec(t, `ALTER TABLE accounts RENAME id TO account_id; ALTER TABLE accounts ADD CONSTRAINT excluded CHECK (account_id <> 7) NOT VALID`)
+	f.Exec(t, `ALTER TABLE accounts RENAME id TO account_id;
+		CREATE FUNCTION fail_check() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+		ALTER TABLE accounts ADD CONSTRAINT excluded CHECK (account_id <> 7 OR fail_check()) NOT VALID`)
 	leader := startCleanup()
 	f.waitUntil(countMissedSQL + ` BETWEEN 1 AND 32`)
 	leader.stop()
+	listStalledRewrites := func() []string {
+		status, err := f.store.GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.StalledRewrites
+	}
+	f.Exec(t, `SET session_replication_role = replica; UPDATE pgland.verdicts SET decided_at = decided_at - interval '1 hour';
+		UPDATE pgland_shadow.rewrites SET progressed_at = progressed_at + interval '1 hour'`)
+	assert.Empty(t, listStalledRewrites())
+	f.Exec(t, `UPDATE pgland_shadow.rewrites SET progressed_at = progressed_at - interval '2 hours'`)
+	assert.Equal(t, []string{f.queryText(`SELECT id FROM pgland.proposals`)}, listStalledRewrites())
 	f.Exec(t, `ALTER TABLE accounts DROP CONSTRAINT excluded`)
 	startCleanup().waitForCleanup()
 	assert.Equal(t, "0", f.queryText(countMissedSQL))

@@ -30,6 +30,8 @@ func (j *job) countRows(ctx context.Context) error {
 	batch := j.beginBatch()
 	batch.Queue(`SET LOCAL transaction_timeout = 0`)
 	batch.Queue(allowScansSQL, "on")
+	// The ranges have read the key's index, so a row that it lacks must be counted in the heap.
+	batch.Queue(`SET LOCAL enable_indexonlyscan = off`)
 	batch.Queue(`SELECT pgland_shadow.create_row_count_view($1, $2)`, j.id, j.secret)
 	batch.Queue(`SELECT pg_current_snapshot()::text`).QueryRow(func(row pgx.Row) error { return row.Scan(&counted.snapshot) })
 	err = j.workers[0].GetConnection().SendBatch(ctx, batch.Batch).Close()

@@ -65,3 +65,12 @@ func TestRangeAfterAnOutageFollowsTheRateOfReconnectedCustomers(t *testing.T) {
 	// One value in the sample's 0.3 s predicts 800. The range of an unused sequence starts at 1.
 	assert.Equal(t, "true", f.queryText(`SELECT start_value > 800`+newestRangeSQL))
 }
+
+func TestSequenceThatWasNeverCalledIsClaimedAtOnce(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (id bigserial PRIMARY KEY, item_id int);`})
+	request := f.submit(incrementSQL + `INSERT INTO entries (item_id) SELECT id FROM items`)
+	f.Exec(t, `SELECT setval('entries_id_seq', 1, false)`) // The rehearsal has used this database.
+	f.requireLanded(f.newLanding(request))
+	assert.Equal(t, "1", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`), "staging started again")
+	assert.Equal(t, "true", f.queryText(`SELECT nextval('entries_id_seq') > max(id) FROM entries`))
+}

@@ -31,6 +31,10 @@ func (j *job) startReplayGates(ctx context.Context) string {
 		if !n.hasStandbyReaders() || isHeld || (len(j.listLockedOIDs()) == 1 && len(j.stager.Config.CancelledRoles) == 0) {
 			return ""
 		}
+		// A delayed standby has no gate until long after the job has created it.
+		if n.state.ReplayDelaySeconds > maxGateWait.Seconds() {
+			return ""
+		}
 		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listLockedOIDs())
 		if err != nil {
 			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)

@@ -423,7 +423,7 @@ func (s *swap) QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFenced
 }
 
 func (s *swap) CompleteResult(result *model.Result) error {
-	if err := s.tally.record(s.repair.results); err != nil {
+	if err := s.tally.recordFence(s.repair.results); err != nil {
 		return err
 	}
 	if err := s.verifyRowCounts(s.rowDifferences); err != nil {

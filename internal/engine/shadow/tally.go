@@ -86,18 +86,23 @@ func (c *keyCounter) sortShard(index int) {
 	}
 }
 
-// set replaces the count of one hash.
-func (c *keyCounter) set(hash, count int64) {
+// getCounts returns the count of one hash, and its count in c.staged.
+func (c *keyCounter) getCounts(hash int64) (count, stagedCount int64) {
 	c.sortShard(int(hash & 0xff))
 	shard := c.staged[hash&0xff]
-	var stagedCount int64
 	for index, _ := slices.BinarySearch(shard, hash); index < len(shard) && shard[index] == hash; index++ {
 		stagedCount++
 	}
-	previous, isRepaired := c.repaired[hash]
+	count, isRepaired := c.repaired[hash]
 	if !isRepaired {
-		previous = stagedCount
+		count = stagedCount
 	}
+	return count, stagedCount
+}
+
+// set replaces the count of one hash.
+func (c *keyCounter) set(hash, count int64) {
+	previous, stagedCount := c.getCounts(hash)
 	if c.total += count - previous; count == stagedCount {
 		delete(c.repaired, hash)
 	} else {
@@ -135,6 +140,8 @@ type tally struct {
 	// changed has the keys whose payloads were touched since takeEffects, if it was called.
 	changed map[effectKey]bool
 	samples map[string][]model.Effect
+	// beforeFence has what recordFence has replaced.
+	beforeFence []*batchResult
 }
 
 func newTally(p *plan) *tally {
@@ -172,6 +179,50 @@ func (u *unit) listCounters() (names []counterName) {
 func (t *tally) record(results []*batchResult) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.revertFence()
+	t.applyResults(results)
+	return execution.CheckEffectLimits(len(t.payloads), t.effectByteCount)
+}
+
+// recordFence is record for the repair inside the landing's fence, which has yet to commit. Any later repair or
+// landing transaction shows that it was rolled back, and first reverts results.
+func (t *tally) recordFence(results []*batchResult) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.revertFence()
+	for _, result := range results {
+		t.beforeFence = append(t.beforeFence, t.getRecordedResult(result))
+	}
+	t.applyResults(results)
+	return execution.CheckEffectLimits(len(t.payloads), t.effectByteCount)
+}
+
+func (t *tally) revertFence() {
+	t.applyResults(t.beforeFence)
+	t.beforeFence = nil
+}
+
+// getRecordedResult returns what t has for the keys of repair.
+func (t *tally) getRecordedResult(repair *batchResult) *batchResult {
+	recorded := newBatchResult(repair.source)
+	recorded.keys, recorded.hashes = repair.keys, repair.hashes
+	for _, name := range repair.source.listCounters() {
+		for _, hash := range slices.Compact(slices.Sorted(slices.Values(repair.hashes))) {
+			count, _ := t.counters[name].getCounts(hash)
+			recorded.writes[name] = append(recorded.writes[name], slices.Repeat([]int64{hash}, int(count))...)
+		}
+	}
+	for _, key := range repair.keys {
+		recorded.effects[key] = t.effectsBySource[sourceKey{repair.source, key}]
+		if t.rows != nil {
+			recorded.rows[key] = t.rows.writes[sourceKey{repair.source, key}]
+		}
+	}
+	return recorded
+}
+
+// applyResults requires t.mutex.
+func (t *tally) applyResults(results []*batchResult) {
 	for _, result := range results {
 		for _, name := range result.source.listCounters() {
 			if result.hashes == nil {
@@ -196,7 +247,6 @@ func (t *tally) record(results []*batchResult) error {
 			}
 		}
 	}
-	return execution.CheckEffectLimits(len(t.payloads), t.effectByteCount)
 }
 
 // sortCounters does now what the first repair would do with the mutex held.
@@ -254,6 +304,7 @@ func (t *tally) takeEffects(isFirst bool) (keys []effectKey, effects []model.Eff
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if keys = slices.Collect(maps.Keys(t.changed)); isFirst {
+		t.revertFence()
 		keys = slices.Collect(maps.Keys(t.payloads))
 	}
 	t.changed = map[effectKey]bool{}

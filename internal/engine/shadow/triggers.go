@@ -58,10 +58,6 @@ func (p *planner) inspectTriggers(ctx context.Context, t *table, leaves []*catal
 
 // addTriggers adds what triggers read and write when the current statement fires them for rows.
 func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routine.Trigger) error {
-	var assignedColumns []string
-	for _, trigger := range triggers {
-		assignedColumns = append(assignedColumns, trigger.AssignedColumns...)
-	}
 	for _, trigger := range triggers {
 		p.Add(trigger.Traits)
 		mayGenerate := trigger.GeneratesValues || len(rows.table.generatedColumns) > 0
@@ -69,10 +65,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 			rows.table.generatedColumns = addDistinct(rows.table.generatedColumns, trigger.AssignedColumns...)
 		}
 		earlierReadCount := len(p.functionTableOIDs)
-		err := p.addFunctionLookups(ctx, rows.getOwner(), trigger.TableNames)
-		for index := 0; err == nil && index < len(trigger.Queries); index++ {
-			err = p.addTriggerQuery(ctx, rows, trigger, trigger.Queries[index], assignedColumns)
-		}
+		err := p.addTriggerLookups(ctx, rows, trigger, triggers)
 		for index := 0; err == nil && index < len(trigger.Inserts); index++ {
 			err = p.addTriggerInsert(ctx, rows, trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
 		}
@@ -88,6 +81,21 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		}
 	}
 	return nil
+}
+
+// addTriggerLookups adds what trigger, one of the triggers that fire for rows, reads.
+func (p *planner) addTriggerLookups(ctx context.Context, rows piece, trigger *routine.Trigger, triggers []*routine.Trigger) error {
+	// A row that any trigger skips is not stored, so only its origin's live row can lead to it.
+	isStored := func(column string) bool {
+		return rows.fragment != nil && !slices.ContainsFunc(triggers, func(other *routine.Trigger) bool {
+			return other.CanSkipRow || slices.Contains(other.AssignedColumns, column)
+		})
+	}
+	err := p.addFunctionLookups(ctx, rows.getOwner(), trigger.TableNames)
+	for index := 0; err == nil && index < len(trigger.Queries); index++ {
+		err = p.addTriggerQuery(ctx, rows, trigger, trigger.Queries[index], isStored)
+	}
+	return err
 }
 
 func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routine.Insert, isDefiner, mayGenerate bool) error {
@@ -118,12 +126,11 @@ func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routi
 
 // addTriggerQuery adds the lookups of a query in a trigger on rows. It analyses the query as joined to those
 // rows by the columns that have only one value. If that fails, any change of its tables affects all keys.
-func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *routine.Trigger, query routine.Query, assignedColumns []string) error {
+// isStored is true for a column whose value in each of the trigger's calls is that of a staged row.
+func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *routine.Trigger, query routine.Query, isStored func(column string) bool) error {
 	sql, err := query.Format(func(field routine.Field) string {
 		name := field.Column
-		// A row that the trigger skips is not stored, so only its origin's live row can lead to it.
-		isStored := rows.fragment != nil && !trigger.CanSkipRow && !slices.Contains(assignedColumns, name)
-		if trigger.HasRowValue(query, field) && (isStored || rows.findLiveColumn(name) != "") {
+		if trigger.HasRowValue(query, field) && (isStored(name) || rows.findLiveColumn(name) != "") {
 			return joinColumns("pgland_row", []string{name})
 		}
 		return joinColumns("pgland_unknown", []string{name})

@@ -59,6 +59,10 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 		return nil, err
 	}
 	status.Problems = append(status.Problems, slices.Concat(blockers, listProblems(status))...)
+	for _, proposalID := range stored.StalledRewrites {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"subscribers and polling consumers lack rows of proposal %s, whose rewrite makes no progress: see the leader's log", proposalID))
+	}
 	return status, nil
 }
 

@@ -23,5 +23,7 @@ func (p *Procedure) recordNode(key string, object map[string]any, line int) {
 		p.HasReturn = p.HasReturn || object["lineno"] != nil // The parser adds one without a line at the end.
 	case "PLpgSQL_exception_block":
 		p.HasExceptionHandler = true
+	case "PLpgSQL_condition":
+		p.HandledConditions = append(p.HandledConditions, getField[string](object, "condname"))
 	}
 }

@@ -31,6 +31,8 @@ type Procedure struct {
 	// HasDynamicSQL is true if the body executes a string that is not a literal.
 	HasDynamicSQL       bool
 	HasExceptionHandler bool
+	// HandledConditions has the name or the SQLSTATE of each condition in the WHEN clauses of its handlers.
+	HandledConditions []string
 	// HasReturn is true if a PL/pgSQL body has a RETURN statement.
 	HasReturn bool
 	// TransactionControlLine is the line of a COMMIT or ROLLBACK, or 0.

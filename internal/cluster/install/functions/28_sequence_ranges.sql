@@ -92,10 +92,10 @@ BEGIN
 END $$;
 
 -- Precedes a customer's GRANT or REVOKE, which would fail with "tuple concurrently updated" if it
--- waited for the row of a redirected sequence instead. The watchdog limits this wait.
+-- waited for the row of a redirected sequence or a swapped table instead. The watchdog limits this wait.
 CREATE OR REPLACE FUNCTION pgland.share_scratch_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(1885826149, slot) FROM generate_series(1, 16) slot;
+  PERFORM pg_advisory_xact_lock_shared(1885826149, slot) FROM generate_series(0, 16) slot;
 END $$;
 
 -- Makes nextval on the sequences with names return values of a range until the verdict, which is expected within duration.

@@ -190,6 +190,8 @@ BEGIN
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW', 'CREATE INDEX', 'REINDEX') THEN
       -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
       PERFORM pgland.take_ticket();
+    ELSIF TG_TAG = 'DROP OWNED' THEN
+      PERFORM pgland.share_scratch_sequences();
     ELSIF TG_TAG IN ('GRANT', 'REVOKE') OR split_part(TG_TAG, ' ', 1) IN ('ALTER', 'DROP') AND split_part(TG_TAG, ' ', 2) = ANY (routine_keywords) THEN
       PERFORM pgland.share_scratch_sequences() WHERE TG_TAG IN ('GRANT', 'REVOKE');
       -- The context has more than one line if the command is nested, and so is not in current_query().

@@ -87,7 +87,7 @@ BEGIN
     (pgland_shadow.find_publication_restriction(target)).cause,
     pgland_shadow.find_foreign_slot(),
     pgland_shadow.find_lost_order(target),
-    (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.format_neutral_assignment(target) IS NULL),
+    (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.choose_assigned_column(target) IS NULL),
     (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
     -- It lacks entries for existing duplicates, so a complete one would reject their updates.
     (SELECT format('index %s is invalid, but enforces uniqueness', indexrelid::regclass) FROM pg_index

@@ -13,8 +13,10 @@ BEGIN
     RAISE 'the change cannot be staged key by key, because it uses sequence %, which descends or cycles, after it locks rows', target::regclass
       USING ERRCODE = 'PL002', HINT = 'Put the INSERT before every UPDATE and DELETE.';
   END IF;
+  -- The claim itself takes the first value of a sequence that was never called.
   EXECUTE format('CREATE SEQUENCE %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s', name, definition.seqincrement, definition.seqmin, definition.seqmax,
-    least(pgland.predict_sequence_position(target, duration, has_conflicted)::numeric + definition.seqincrement, definition.seqmax));
+    least(pgland.predict_sequence_position(target, duration, has_conflicted)::numeric
+      + definition.seqincrement * CASE WHEN pg_sequence_last_value(target) IS NULL THEN 2 ELSE 1 END, definition.seqmax));
   PERFORM pgland_shadow.set_privileges(name, 'USAGE', pgland.get_proposal_role());
 END $$;
 

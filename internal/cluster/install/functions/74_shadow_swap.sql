@@ -95,6 +95,10 @@ BEGIN
   RETURN queued_count <= max_queued_count;
 END $$;
 
+-- Keeps GRANT and REVOKE out until the commit. They take no lock on a table, and fail with "tuple concurrently updated" if
+-- they wait for its row in pg_class. See pgland.share_scratch_sequences.
+CREATE OR REPLACE FUNCTION pgland_shadow.lock_privileges() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock(1885826149, 0);
+
 -- Locks the tables that will be swapped, their copies and the polled tables. A statement on a
 -- partitioned table locks the root first, so with the root's lock those of the
 -- leaves are free. The copies come first, before any customer waits, unless a mirror locks them last,
@@ -113,6 +117,7 @@ DECLARE
   polled_tables text := (SELECT string_agg(polled::text, ', ') FROM pgland_shadow.list_polled_tables(job) polled);
 BEGIN
   PERFORM pgland_shadow.require_secret(job, secret);
+  PERFORM pgland_shadow.lock_privileges() WHERE lock_mode = 'ACCESS EXCLUSIVE';
   SELECT string_agg(live_oid::regclass::text, ', '), string_agg(own_oid::regclass::text, ', ') INTO leaves, copies
     FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table';
   IF is_repairing OR (SELECT mirror_start_id FROM pgland_shadow.jobs WHERE id = job) IS NOT NULL THEN
@@ -231,6 +236,7 @@ BEGIN
   IF NOT has_begun OR pgland_shadow.has_exchanged_files(job) THEN
     RAISE 'exchange_files_early must follow begin_swap, and precede any other exchange';
   END IF;
+  PERFORM pgland_shadow.lock_privileges();
   PERFORM FROM pg_class WHERE oid = ANY (ARRAY(SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind IN ('table', 'index'))) FOR NO KEY UPDATE;
   PERFORM pgland_shadow.exchange_files(job);
 END $$;
@@ -320,14 +326,18 @@ BEGIN
     RAISE 'function % does not run as the role of job %', inserter, job USING ERRCODE = 'insufficient_privilege';
   END IF;
   EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', root);
+  -- Logical decoding has the insert of such a row, and a consumer need not get or apply its deletion.
+  IF table_oids IS NOT NULL AND pgland_shadow.is_published(root) THEN
+    RAISE 'customers changed the sources of rows that it had inserted into the published table %', root USING ERRCODE = 'PL002';
+  END IF;
   disabled := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (tree) AND tgenabled <> 'D' AND (tgname = 'pgland_write' OR NOT starts_with(tgname, 'pgland_'))
     AND (tgfoid <> '"RI_FKey_check_ins"'::regproc OR coalesce(pg_partition_root(tgconstrrelid), tgconstrrelid) = ANY (pgland_shadow.list_roots(job, 'ACCESS SHARE'))));
   PERFORM pgland_shadow.switch_triggers(disabled, false);
   FOR leaf IN SELECT DISTINCT unnest(table_oids) LOOP
     -- The role may lack the privilege to delete, and the planner can run the owner's code.
-    IF leaf <> ALL (tree) OR pgland.execute_as((SELECT relowner FROM pg_class WHERE oid = leaf), format(
-      'WITH deleted AS (DELETE FROM ONLY %s WHERE ctid = ANY (%L::tid[]) RETURNING xmin) SELECT bool_and(pgland.is_own_version(xmin)) FROM deleted',
-      leaf, ARRAY(SELECT location FROM unnest(table_oids, locations) removed (table_oid, location) WHERE table_oid = leaf)))::boolean IS NOT TRUE
+    IF leaf <> ALL (tree) OR pgland_shadow.execute_as_owner(leaf, format(
+      'WITH deleted AS (DELETE FROM ONLY %%1$s WHERE ctid = ANY (%L::tid[]) RETURNING xmin) SELECT bool_and(pgland.is_own_version(xmin)) FROM deleted',
+      ARRAY(SELECT location FROM unnest(table_oids, locations) removed (table_oid, location) WHERE table_oid = leaf)), 'SELECT')::boolean IS NOT TRUE
     THEN
       RAISE 'this transaction has not inserted the rows to delete from %', leaf USING ERRCODE = 'insufficient_privilege';
     END IF;

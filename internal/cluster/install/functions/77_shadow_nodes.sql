@@ -30,6 +30,7 @@ BEGIN
     -- A standby's feedback never has a catalog_xmin without an xmin. The checker's slot does.
     'inactive_slot', (SELECT min(slot_name) FROM pg_replication_slots
                       WHERE slot_type = 'physical' AND NOT active AND catalog_xmin IS NOT NULL AND xmin IS NOT NULL),
+    'replay_delay_seconds', extract(epoch FROM current_setting('recovery_min_apply_delay')::interval),
     'cluster_size', (SELECT cluster_size FROM pgland.settings));
 END $$;
 

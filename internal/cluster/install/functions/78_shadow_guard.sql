@@ -8,6 +8,16 @@
 CREATE OR REPLACE FUNCTION pgland_shadow.list_words(source text) RETURNS text[] LANGUAGE sql IMMUTABLE PARALLEL SAFE
 RETURN array_remove(string_to_array(translate(lower(source COLLATE "C"), E'\t\n\r\f\x0b!"#$%&''()*+,-./:;<=>?@[\\]^`{|}~', repeat(' ', 36)), ' '), '');
 
+-- Returns source without its string literals. If a backslash, a comment, a dollar quote or a quoted
+-- identifier could hide an apostrophe, it returns all of source.
+CREATE OR REPLACE FUNCTION pgland_shadow.remove_literals(source text) RETURNS text LANGUAGE sql IMMUTABLE PARALLEL SAFE
+RETURN (
+  SELECT CASE WHEN strpos(source, E'\\') = 0 AND bool_and(
+      strpos(part, '--') + strpos(part, '/*') = 0 AND (length(part) - length(replace(part, '"', ''))) % 2 = 0
+      AND strpos(replace(translate(part, '123456789', '000000000'), '$0', ''), '$') = 0)
+    THEN string_agg(part, ' ' ORDER BY index) ELSE source END
+  FROM unnest(string_to_array(source COLLATE "C", '''')) WITH ORDINALITY parts (part, index) WHERE index % 2 = 1);
+
 -- True if the caller is planning the client's own query, or is in ANALYZE. The memory in which
 -- the planner evaluates an expression then belongs to the protocol message, and not to a portal.
 CREATE OR REPLACE FUNCTION pgland_shadow.is_planning_client_query() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -38,6 +48,7 @@ DECLARE
   caller text := coalesce(lines[caller_index], '');
   query_lines text[] := lines[:coalesce(caller_index - 1, cardinality(lines))];
   words text[] := pgland_shadow.list_words(array_to_string(query_lines, ' '));
+  query text := array_to_string(query_lines, E'\n');
   caller_name text[];
 BEGIN
   IF caller = '' AND NOT starts_with(frames, 'SQL ') THEN
@@ -54,10 +65,14 @@ BEGIN
     RETURN false;
   END IF;
   caller_name := parse_ident(substr(caller, strpos(caller, 'function ') + 9), false);
+  -- The frame has the query between double quotes.
+  IF query ^@ ANY ('{"SQL statement \"", "SQL expression \"", "PL/pgSQL expression \"", "PL/pgSQL assignment \""}') AND right(query, 1) = '"' THEN
+    words := pgland_shadow.list_words(pgland_shadow.remove_literals(left(substr(query, strpos(query, '"') + 1), -1)));
+  END IF;
   RETURN (
     SELECT bool_and(is_volatile AND NOT used && '{copy, create, declare, execute, explain, refresh}' AND (used && '{insert, merge}' OR 'into' <> ALL (used)))
     FROM (SELECT true, words UNION ALL
-          SELECT provolatile = 'v', CASE lanname WHEN 'plpgsql' THEN '{}' ELSE pgland_shadow.list_words(prosrc) END
+          SELECT provolatile = 'v', CASE lanname WHEN 'plpgsql' THEN '{}' ELSE pgland_shadow.list_words(pgland_shadow.remove_literals(prosrc)) END
           FROM pg_proc JOIN pg_language l ON l.oid = prolang
           WHERE proname = caller_name[cardinality(caller_name)]::name AND lanname NOT IN ('c', 'internal')) code (is_volatile, used));
 END $$;

@@ -1,7 +1,8 @@
 -- What follows a swap, so that the planner and incremental readers notice it. See rewrite.go.
 --
 --   written_J_T   the keys of the rows that job J updates or inserts in root table T. Each row is a chunk: a JSON
---                 array of records with the fields f1, f2 and so on. A key can be repeated or superfluous.
+--                 array of records with the text of each column in t1, t2 and so on, or from an earlier release
+--                 with its JSON value in f1, f2 and so on. A key can be repeated or superfluous.
 
 -- False if the operator has declared that no consumer polls the root table target by xmin or by a timestamp.
 CREATE OR REPLACE FUNCTION pgland_shadow.has_incremental_reader(target oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -21,23 +22,81 @@ BEGIN
   -- A later publication of all tables would forbid deletes without a replica identity.
   EXECUTE format('CREATE TABLE %1$s (keys json) WITH (autovacuum_enabled = off); ALTER TABLE %1$s REPLICA IDENTITY FULL', queue_name);
   PERFORM pgland_shadow.allow_staging(job, queue_name);
-  INSERT INTO pgland_shadow.rewrites VALUES (job, target, queue_name::regclass,
-    ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = ANY (key_columns) ORDER BY array_position(key_columns, attname)));
+  WITH keys AS (
+    SELECT attrelid, array_agg(attnum ORDER BY array_position(key_columns, attname)) AS numbers FROM pg_attribute
+    WHERE attname = ANY (key_columns) AND attrelid = ANY (target::oid || ARRAY(
+      SELECT live_oid FROM pgland_shadow.relations WHERE job_id = job AND kind = 'table' AND pg_partition_root(live_oid) = target))
+    GROUP BY attrelid)
+  INSERT INTO pgland_shadow.rewrites (job_id, table_oid, queue_oid, key_numbers, partition_key_numbers)
+    SELECT job, target, queue_name::regclass, numbers, (SELECT coalesce(jsonb_object_agg(attrelid, numbers), '{}') FROM keys WHERE attrelid <> target)
+    FROM keys WHERE attrelid = target;
 END $$;
 
--- Returns the SET clause of an UPDATE of target, as t, that changes no value. It is NULL if no column can be assigned.
-CREATE OR REPLACE FUNCTION pgland_shadow.format_neutral_assignment(target regclass) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT format(CASE attgenerated WHEN '' THEN '%1$I = t.%1$I' ELSE '%I = DEFAULT' END, attname) FROM pg_attribute
-        WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attidentity <> 'a' ORDER BY attgenerated, attnum LIMIT 1);
+CREATE OR REPLACE FUNCTION pgland_shadow.list_tree(target oid) RETURNS oid[] LANGUAGE sql STABLE
+RETURN ARRAY(SELECT relid::oid FROM pg_partition_tree(target::regclass) UNION SELECT target);
 
--- Returns the column definitions of a chunk's records, and the condition that the row t has the key of the record k.
-CREATE OR REPLACE FUNCTION pgland_shadow.format_queued_key(target regclass, key_numbers smallint[], OUT definitions text, OUT condition text)
+-- Returns the tables in which the queued keys of rewrite are sought: its root table, and each swapped partition that has left that.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_rewrite_targets(rewrite pgland_shadow.rewrites) RETURNS TABLE (target_oid oid, key_numbers smallint[])
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  tree oid[] := pgland_shadow.list_tree(rewrite.table_oid);
+BEGIN
+  RETURN QUERY
+    SELECT * FROM (
+      SELECT rewrite.table_oid, rewrite.key_numbers
+      UNION ALL
+      SELECT key::oid, ARRAY(SELECT jsonb_array_elements(value)::smallint) FROM jsonb_each(rewrite.partition_key_numbers) WHERE key::oid <> ALL (tree)) candidates (table_oid)
+    WHERE CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = table_oid)
+      THEN pgland_shadow.has_incremental_reader(rewrite.table_oid) OR pgland_shadow.is_published(table_oid::regclass) END
+    ORDER BY 1;
+END $$;
+
+-- Returns the columns of target that are in a unique index of it or of a partition.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_unique_columns(target regclass) RETURNS name[] LANGUAGE sql STABLE
+RETURN ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey::smallint[])
+             WHERE indrelid = ANY (pgland_shadow.list_tree(target)) AND indisunique);
+
+-- Returns the column that a rewrite of target assigns, or NULL if none can be assigned. It prefers one that
+-- no generated column reads, and then one of no unique index, whose update waits for no foreign key's lock.
+CREATE OR REPLACE FUNCTION pgland_shadow.choose_assigned_column(target regclass) RETURNS name LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  unique_columns name[] := pgland_shadow.list_unique_columns(target);
+BEGIN
+  RETURN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attidentity <> 'a'
+          ORDER BY attgenerated, EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+                                         AND classid = 'pg_attrdef'::regclass AND deptype = 'n'), attname = ANY (unique_columns), attnum LIMIT 1);
+END $$;
+
+-- Returns the SET clause of an UPDATE of target, as t, that changes no value, and the lock that it takes on each row.
+-- Before a row trigger, even one that is disabled, PostgreSQL locks FOR UPDATE if a unique column is assigned or generated.
+CREATE OR REPLACE FUNCTION pgland_shadow.describe_neutral_update(target regclass, OUT assignment text, OUT row_lock text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  before_row_update constant integer := 1 | 2 | 16;
+  assigned_column name := pgland_shadow.choose_assigned_column(target);
+  unique_columns name[] := pgland_shadow.list_unique_columns(target);
+  tree oid[] := pgland_shadow.list_tree(target);
+BEGIN
+  SELECT format(CASE attgenerated WHEN '' THEN '%1$I = t.%1$I' ELSE '%I = DEFAULT' END, attname) INTO assignment
+    FROM pg_attribute WHERE attrelid = target AND attname = assigned_column;
+  row_lock := CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (tree) AND tgtype & before_row_update = before_row_update)
+    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = ANY (unique_columns) AND (attname = assigned_column OR attgenerated <> ''))
+    THEN 'FOR UPDATE' ELSE 'FOR NO KEY UPDATE' END;
+END $$;
+
+-- Returns a query for the records in chunks: the index of the chunk, the record, and the typed values k1, k2 and so on.
+-- condition is true if the row t of target has the key of that query's row k.
+CREATE OR REPLACE FUNCTION pgland_shadow.format_queued_keys(target regclass, key_numbers smallint[], chunks json[], OUT query text, OUT condition text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  SELECT string_agg(format('f%s %s', position, format_type(atttypid, atttypmod)), ', '),
-         string_agg(format('t.%I OPERATOR(%s.=) k.f%s', attname, coalesce(operator_schema, 'pg_catalog'), position), ' AND ')
-    INTO definitions, condition
+  -- json_to_record passes a string to the input function of any type but jsonb.
+  SELECT format('SELECT chunk.index, element, %s FROM unnest(%L::json[]) WITH ORDINALITY chunk (keys, index), json_array_elements(chunk.keys) element, json_to_record(element) k (%s)',
+           string_agg(format('coalesce(f%1$s, t%1$s::%2$s) AS k%1$s', position, type_name), ', '), chunks,
+           string_agg(format('f%1$s %2$s, t%1$s %3$s', position, type_name, CASE pg_basetype(atttypid) WHEN 'jsonb'::regtype THEN 'text' ELSE type_name END), ', ')),
+         string_agg(format('t.%I OPERATOR(%s.=) k.k%s', attname, coalesce(operator_schema, 'pg_catalog'), position), ' AND ')
+    INTO query, condition
     FROM unnest(key_numbers) WITH ORDINALITY key (number, position) JOIN pg_attribute ON attrelid = target AND attnum = number
+      CROSS JOIN format_type(pg_basetype(atttypid), -1) type_name
       LEFT JOIN LATERAL (
         SELECT opcnamespace::regnamespace FROM pg_index, unnest(indkey, indclass) entry (number, class_oid), pg_opclass c
         WHERE indrelid = target AND indisunique AND entry.number = attnum AND c.oid = class_oid AND opcdefault LIMIT 1) class (operator_schema) ON true
@@ -47,44 +106,83 @@ BEGIN
   END IF;
 END $$;
 
--- Updates the rows of target that have a key in chunks and are older than first_id, and returns their number.
--- It skips those that another transaction has locked, and returns the indexes of their chunks.
-CREATE OR REPLACE FUNCTION pgland_shadow.rewrite_chunks(
-  target regclass, key_numbers smallint[], chunks json[], first_id xid8, OUT row_count integer, OUT skipped_indexes integer[])
+CREATE OR REPLACE FUNCTION pgland_shadow.execute_without_event_triggers(command text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+BEGIN
+  EXECUTE command;
+END $$;
+
+-- Returns the value of statement as the owner of target, so that the code of its indexes and constraints runs as no other role. statement
+-- is a format string: %1$s stands for target, and %2$s for the rows of input_query. If the owner lacks a privilege or is subject to
+-- row security, both become temporary views of the caller, a superuser.
+CREATE OR REPLACE FUNCTION pgland_shadow.execute_as_owner(target regclass, statement text, input_query text, OUT result text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
   owner_oid oid := (SELECT relowner FROM pg_class WHERE oid = target);
-  tree oid[] := ARRAY(SELECT relid::oid FROM pg_partition_tree(target) UNION SELECT target::oid);
-  key record := pgland_shadow.format_queued_key(target, key_numbers);
+BEGIN
+  -- The handler also gives an update another transaction ID than earlier row locks have. See invariant 4 of package fence.
+  result := pgland.execute_as(owner_oid, format(statement, target, '(' || input_query || ')'));
+EXCEPTION WHEN insufficient_privilege THEN
+  PERFORM pgland_shadow.execute_without_event_triggers(format('
+    CREATE TEMP VIEW pgland_owned_rows AS SELECT *, ctid, xmin FROM %s; CREATE TEMP VIEW pgland_input_rows AS %s;
+    GRANT SELECT, UPDATE, DELETE ON pg_temp.pgland_owned_rows, pg_temp.pgland_input_rows TO %s', target, input_query, owner_oid::regrole));
+  result := pgland.execute_as(owner_oid, format(statement, 'pg_temp.pgland_owned_rows', 'pg_temp.pgland_input_rows'));
+  PERFORM pgland_shadow.execute_without_event_triggers('DROP VIEW pg_temp.pgland_owned_rows, pg_temp.pgland_input_rows');
+END $$;
+
+-- Is execute_as_owner for an update that changes no value, and therefore need not meet the CHECK and NOT VALID
+-- NOT NULL constraints of target. They are restored in the same transaction, so no other session sees the difference.
+CREATE OR REPLACE FUNCTION pgland_shadow.update_without_constraints(target regclass, statement text, input_query text, OUT result text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  tree oid[] := pgland_shadow.list_tree(target);
+  constraints pg_constraint[];
+BEGIN
+  -- VALIDATE CONSTRAINT would otherwise fail with "tuple concurrently updated".
+  EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', target);
+  constraints := ARRAY(SELECT c FROM pg_constraint c WHERE conrelid = ANY (tree) AND (contype = 'c' OR contype = 'n' AND NOT convalidated));
+  UPDATE pg_constraint c SET conbin = (SELECT conbin FROM pg_constraint WHERE conrelid = 'pgland_shadow.rewrites'::regclass AND conname = 'always_true')
+    FROM unnest(constraints) earlier WHERE c.oid = earlier.oid AND c.contype = 'c';
+  UPDATE pg_attribute SET attnotnull = false FROM unnest(constraints) WHERE contype = 'n' AND attrelid = conrelid AND attnum = conkey[1];
+  PERFORM pgland.invalidate_table(conrelid, -101) FROM unnest(constraints) GROUP BY conrelid;
+  result := pgland_shadow.execute_as_owner(target, statement, input_query);
+  UPDATE pg_constraint c SET conbin = earlier.conbin FROM unnest(constraints) earlier WHERE c.oid = earlier.oid AND c.contype = 'c';
+  UPDATE pg_attribute SET attnotnull = true FROM unnest(constraints) WHERE contype = 'n' AND attrelid = conrelid AND attnum = conkey[1];
+  PERFORM pgland.invalidate_table(conrelid, -101) FROM unnest(constraints) GROUP BY conrelid;
+END $$;
+
+-- Updates the rows of target that have a key in chunks and are older than first_id, or all of them if that is NULL, and returns
+-- their number. It skips those that another transaction has locked, and returns the indexes of their chunks.
+CREATE OR REPLACE FUNCTION pgland_shadow.rewrite_chunks(
+  target regclass, key_numbers smallint[], chunks json[], first_id xid8, OUT row_count integer, OUT skipped_indexes integer[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  keys record := pgland_shadow.format_queued_keys(target, key_numbers, chunks);
+  neutral record := pgland_shadow.describe_neutral_update(target);
   -- The caller's session_replication_role disables the other triggers, and invalidates no customer's plan.
-  replica_triggers pg_trigger[] := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (tree) AND tgenabled IN ('A', 'R')
+  replica_triggers pg_trigger[] := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (pgland_shadow.list_tree(target)) AND tgenabled IN ('A', 'R')
     AND (SELECT pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) FROM pg_proc WHERE oid = tgfoid));
+  condition text := replace(keys.condition, '%', '%%');
+  statement text;
   locked json;
 BEGIN
-  locked := pgland.execute_as(owner_oid, format($sql$
+  locked := pgland_shadow.execute_as_owner(target, format($sql$
     WITH outdated AS MATERIALIZED (
-      SELECT chunk.index, k AS key, EXISTS (SELECT FROM %1$s t WHERE %2$s FOR NO KEY UPDATE SKIP LOCKED) AS is_locked
-      FROM unnest(%4$L::json[]) WITH ORDINALITY chunk (keys, index), json_to_recordset(chunk.keys) k (%3$s),
-        LATERAL (SELECT FROM %1$s t WHERE %2$s AND pgland.precedes_xid(t.xmin, %5$L, pg_snapshot_xmax(pg_current_snapshot())) LIMIT 1) version)
-    SELECT json_build_object('keys', coalesce(json_agg(key) FILTER (WHERE is_locked), '[]'),
+      SELECT k.index, k.element, EXISTS (SELECT FROM %%1$s t WHERE %1$s %2$s SKIP LOCKED) AS is_locked
+      FROM %%2$s k, LATERAL (SELECT FROM %%1$s t WHERE %1$s AND (%3$L::xid8 IS NULL OR pgland.precedes_xid(t.xmin, %3$L, pg_snapshot_xmax(pg_current_snapshot()))) LIMIT 1) version)
+    SELECT json_build_object('keys', coalesce(json_agg(element) FILTER (WHERE is_locked), '[]'),
                              'skipped', coalesce(array_agg(DISTINCT index) FILTER (WHERE NOT is_locked), '{}')::text) FROM outdated$sql$,
-    target, key.condition, key.definitions, chunks, first_id));
+    condition, neutral.row_lock, first_id), keys.query);
   skipped_indexes := locked ->> 'skipped';
+  keys := pgland_shadow.format_queued_keys(target, key_numbers, ARRAY[locked -> 'keys']);
+  statement := format('WITH updated AS (UPDATE %%1$s t SET %s FROM %%2$s k WHERE %s RETURNING 1) SELECT count(*) FROM updated', replace(neutral.assignment, '%', '%%'), condition);
   PERFORM pgland_shadow.switch_triggers(replica_triggers, false);
-  -- The handler gives the update another transaction ID than the locks have. See invariant 4 of package fence.
   BEGIN
-    row_count := pgland.execute_as(owner_oid, format(
-      'WITH updated AS (UPDATE %s t SET %s FROM json_to_recordset(%L) k (%s) WHERE %s RETURNING 1) SELECT count(*) FROM updated',
-      target, pgland_shadow.format_neutral_assignment(target), locked -> 'keys', key.definitions, key.condition));
-  EXCEPTION WHEN OTHERS THEN
-    RAISE;
+    row_count := pgland_shadow.execute_as_owner(target, statement, keys.query);
+  EXCEPTION WHEN integrity_constraint_violation OR data_exception OR plpgsql_error OR insufficient_privilege THEN
+    row_count := pgland_shadow.update_without_constraints(target, statement, keys.query);
   END;
   PERFORM pgland_shadow.switch_triggers(replica_triggers, true);
-  -- Such a write would have bypassed the triggers and foreign keys of its table.
-  IF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation <> ALL (tree)
-             AND (SELECT relkind IN ('r', 'f') AND pgland.is_user_schema(nspname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation)) THEN
-    RAISE 'a function in a constraint or an index of table % wrote another table', target USING ERRCODE = 'PL002';
-  END IF;
 END $$;
 
 -- Rewrites the rows of chunk_count chunks, which follow the queue's position after_position and skipped_count further chunks.
@@ -96,19 +194,27 @@ CREATE OR REPLACE FUNCTION pgland_shadow.rewrite_rows(
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET backtrace_functions = '' SET session_replication_role = replica SET lock_timeout = '20ms'
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off AS $$
 DECLARE
+  -- A row version that is older by 2^31 transactions looks newer.
+  max_comparable_age constant bigint := 1 << 30;
   queue regclass := to_regclass(format('pgland_shadow.written_%s_%s', job, target));
   rewrite pgland_shadow.rewrites;
+  target_oids oid[];
+  trees oid[];
   current_filenodes oid[];
   positions tid[];
   chunks json[];
+  first_id xid8;
   outcome record;
+  row_count bigint := 0;
+  skipped_indexes integer[] := '{}';
 BEGIN
   IF (secret = pgland.derive_secret('rewrite of shadow job ' || job)) IS NOT TRUE THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
   SELECT * INTO rewrite FROM pgland_shadow.rewrites WHERE job_id = job AND table_oid = target FOR UPDATE;
+  target_oids := ARRAY(SELECT target_oid FROM pgland_shadow.list_rewrite_targets(rewrite));
   -- In a restored dump the queue has another OID, and every row a new xmin.
-  is_done := (queue = rewrite.queue_oid AND EXISTS (SELECT FROM pg_class WHERE oid = target) AND pgland_shadow.needs_rewrite(target)) IS NOT TRUE;
+  is_done := (queue = rewrite.queue_oid AND target_oids <> '{}') IS NOT TRUE;
   IF NOT is_done THEN
     EXECUTE format('SELECT array_agg(ctid), array_agg(keys), max(ctid) FROM (SELECT ctid, keys FROM %s WHERE ctid > $1 OFFSET $2 LIMIT $3) next', queue)
       INTO positions, chunks, last_position USING after_position, skipped_count, chunk_count;
@@ -120,17 +226,35 @@ BEGIN
   IF chunks IS NULL THEN
     RETURN;
   END IF;
-  EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', target::regclass);
+  EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', array_to_string(target_oids::regclass[], ', '));
+  trees := ARRAY(SELECT unnest(pgland_shadow.list_tree(target_oid)) FROM unnest(target_oids) target_oid);
   -- A later swap publishes row versions that are newer than first_transaction_id.
-  current_filenodes := ARRAY(SELECT pg_relation_filenode(relid) FROM pg_partition_tree(target) UNION SELECT pg_relation_filenode(target) ORDER BY 1);
+  current_filenodes := ARRAY(SELECT DISTINCT pg_relation_filenode(table_oid) FROM unnest(trees) table_oid ORDER BY 1);
   IF current_filenodes IS DISTINCT FROM rewrite.filenodes THEN
     rewrite.first_transaction_id := pg_current_xact_id();
   END IF;
-  outcome := pgland_shadow.rewrite_chunks(target, rewrite.key_numbers, chunks, rewrite.first_transaction_id);
-  EXECUTE format('DELETE FROM %s WHERE ctid = ANY ($1)', queue)
-    USING ARRAY(SELECT position FROM unnest(positions) WITH ORDINALITY chunk (position, index) WHERE index <> ALL (outcome.skipped_indexes));
+  SELECT rewrite.first_transaction_id INTO first_id FROM pgland_shadow.jobs
+    WHERE id = job AND pg_current_xact_id()::text::bigint - transaction_id::text::bigint < max_comparable_age;
+  FOR outcome IN
+    SELECT result.* FROM pgland_shadow.list_rewrite_targets(rewrite), pgland_shadow.rewrite_chunks(target_oid::regclass, key_numbers, chunks, first_id) result
+    WHERE target_oid = ANY (target_oids)
+  LOOP
+    row_count := row_count + outcome.row_count;
+    skipped_indexes := skipped_indexes || outcome.skipped_indexes;
+  END LOOP;
+  IF target_oids <> ARRAY(SELECT target_oid FROM pgland_shadow.list_rewrite_targets(rewrite)) THEN
+    RAISE 'a partition was attached or detached during a batch of the rewrite' USING ERRCODE = 'serialization_failure';
+  END IF;
+  -- Such a write would have bypassed the triggers and foreign keys of its table.
+  IF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation <> ALL (trees)
+             AND (SELECT relkind IN ('r', 'f') AND pgland.is_user_schema(nspname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relation)) THEN
+    RAISE 'a function in a constraint or an index of table % wrote another table', target::regclass USING ERRCODE = 'PL002';
+  END IF;
+  positions := ARRAY(SELECT position FROM unnest(positions) WITH ORDINALITY chunk (position, index) WHERE index <> ALL (skipped_indexes));
+  EXECUTE format('DELETE FROM %s WHERE ctid = ANY ($1)', queue) USING positions;
   UPDATE pgland_shadow.rewrites
-    SET filenodes = current_filenodes, first_transaction_id = rewrite.first_transaction_id, rewritten_row_count = rewritten_row_count + outcome.row_count
+    SET filenodes = current_filenodes, first_transaction_id = rewrite.first_transaction_id, rewritten_row_count = rewritten_row_count + row_count,
+        progressed_at = CASE WHEN positions = '{}' THEN progressed_at ELSE now() END
     WHERE job_id = job AND table_oid = target;
 END $$;
 

@@ -126,6 +126,7 @@ type Inspector struct {
 	settingNames []string
 	// functionSettingNames has the names in the SET clauses of the inspected functions.
 	functionSettingNames []string
+	mayCatchLockTimeout  bool
 }
 
 // NewInspector returns an Inspector that resolves names as connection does, and

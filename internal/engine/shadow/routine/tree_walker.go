@@ -156,7 +156,9 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 			return err
 		}
 	}
+	namesTable := false
 	for _, fragment := range body.Fragments {
+		namesTable = namesTable || len(listTableNames(fragment.Node)) > 0
 		switch {
 		case visitFragment != nil:
 			err = visitFragment(fragment.Node)
@@ -172,6 +174,10 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 		if err != nil {
 			return err
 		}
+	}
+	err = w.checkHandlers(called, body, namesTable || len(w.found.TableNames) > 0 || w.found.UsesSequences)
+	if err != nil {
+		return err
 	}
 	// The parameters have types and defaults.
 	return w.inspectTree(ctx, body.statement.Parameters)

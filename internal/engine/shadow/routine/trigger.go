@@ -33,6 +33,16 @@ type Writes struct {
 	AssignedColumns []string
 }
 
+// getEvents returns the bits of pg_trigger.tgtype for w.
+func (w Writes) getEvents() (events int32) {
+	for event, isSet := range map[int32]bool{eventInsert: w.Inserts, eventUpdate: w.Updates, eventDelete: w.Deletes} {
+		if isSet {
+			events |= event
+		}
+	}
+	return events
+}
+
 // TriggerRecord describes a row of pg_trigger.
 type TriggerRecord struct {
 	TableOID    uint32 `json:"table_oid"`
@@ -209,10 +219,9 @@ func (t *Trigger) findTable(schema, name string) *catalog.Table {
 func (t *Trigger) prepareCreation(writes Writes) (err error) {
 	statement := proto.CloneOf(t.statement)
 	statement.Trigname = copyPlaceholder + "name"
-	// An INSERT into the relation for updates and deletions only copies existing rows.
-	statement.Events &^= eventInsert
-	if writes.Inserts {
-		statement.Events = eventInsert
+	// pgland fills a workspace with INSERT and clears it with DELETE, which must not fire the copy.
+	statement.Events &= writes.getEvents()
+	if statement.Events&eventUpdate == 0 {
 		statement.Columns = nil
 	}
 	statement.Relation.Schemaname = copyPlaceholder + "schema"

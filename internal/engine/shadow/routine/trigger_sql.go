@@ -191,6 +191,10 @@ func (t *Trigger) extractActions(called *function, body *functionBody) error {
 		t.Actions = append(t.Actions, action)
 	}
 	t.source = source.String() + t.source[offset:]
+	// A workspace lacks the table's unique indexes and foreign keys, and has constraints of its own.
+	if body.HasExceptionHandler && len(t.Inserts) > 0 {
+		return unsupported.New(simplifyTrigger, "its function has an INSERT together with an exception handler")
+	}
 	usesOutcome := body.HasExceptionHandler || slices.ContainsFunc(words, func(next word) bool { return next.text == "found" })
 	if len(t.Actions) != t.actionCount || (t.actionCount > 0 && usesOutcome) {
 		return unsupported.New(simplifyTrigger, "its function has an UPDATE or a DELETE together with WITH, FOUND or an exception handler")

@@ -1,0 +1,79 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+// ownedSchemaSQL has a table whose owner is neither a superuser nor the proposal's role.
+const ownedSchemaSQL = `CREATE SCHEMA billing; CREATE DOMAIN billing.identifier AS int;
+	CREATE TABLE billing.items (id billing.identifier PRIMARY KEY, value int); INSERT INTO billing.items SELECT i, i FROM generate_series(1, 300) i;`
+
+func TestRewriteReachesEveryRowAfterASchemaChange(t *testing.T) {
+	t.Parallel()
+	const partitionedSQL = `CREATE SCHEMA billing; CREATE TABLE billing.items (id int PRIMARY KEY, value int) PARTITION BY RANGE (id);
+		CREATE TABLE billing.low PARTITION OF billing.items FOR VALUES FROM (0) TO (100);
+		CREATE TABLE billing.high (value int, id int NOT NULL); ALTER TABLE billing.items ATTACH PARTITION billing.high DEFAULT;
+		INSERT INTO billing.items SELECT i, i FROM generate_series(1, 300) i;`
+	keySQL := func(typeName, value string) string {
+		return `CREATE SCHEMA billing; CREATE TABLE billing.items (id ` + typeName + `, number int, value int, PRIMARY KEY (id, number));
+			INSERT INTO billing.items SELECT ` + value + `, i, i FROM generate_series(1, 300) i;`
+	}
+	const changeOwnerSQL = `ALTER TABLE billing.items OWNER TO pg_checkpoint;`
+	for name, test := range map[string]struct {
+		scenario
+		checkedTable string
+	}{
+		"owner without USAGE":  {scenario{schema: ownedSchemaSQL, staged: changeOwnerSQL}, "items"},
+		"owner without UPDATE": {scenario{schema: ownedSchemaSQL, staged: `REVOKE UPDATE ON billing.items FROM app`}, "items"},
+		"forced row security":  {scenario{schema: ownedSchemaSQL, staged: `ALTER TABLE billing.items ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`}, "items"},
+		"violated constraint":  {scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items ADD CHECK (id % 30 <> 0) NOT VALID`}, "items"},
+		"constraint and owner": {scenario{schema: ownedSchemaSQL, staged: changeOwnerSQL + `ALTER TABLE billing.items ADD CHECK (1 / (id % 30) < 9) NOT VALID`}, "items"},
+		"violated NOT NULL": {
+			scenario{schema: ownedSchemaSQL, staged: `ALTER TABLE billing.items ADD note text, ADD NOT NULL note NOT VALID`, needsVersion18: true}, "items",
+		},
+		"detached partition": {scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items DETACH PARTITION billing.high`}, "high"},
+		"dropped parent":     {scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items DETACH PARTITION billing.high; DROP TABLE billing.items`}, "high"},
+		"array bounds":       {scenario{schema: keySQL("int[]", `'[0:1]={7,8}'`)}, "items"},
+		"JSON null":          {scenario{schema: keySQL("jsonb", `(ARRAY['null', '"null"', '{"a": 1}'])[1 + i % 3]::jsonb`)}, "items"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.needsVersion18 && pgtest.QueryValue[string](t, pgtest.NewDatabase(t).Connect(t), `SELECT current_setting('server_version_num')`) < "18" {
+				t.Skip("the constraint needs PostgreSQL 18")
+			}
+			f := startScenario(t, scenario{schema: test.schema})
+			startCleanup, laterID := f.landWithoutCleanup(`UPDATE billing.items SET value = value + 1`)
+			f.Exec(t, test.staged)
+			const constraintsSQL = `SELECT array_agg(pg_get_constraintdef(oid) ORDER BY oid)::text || (SELECT count(*) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+				WHERE attnotnull AND relnamespace = 'billing'::regnamespace) FROM pg_constraint WHERE connamespace = 'billing'::regnamespace`
+			expectedConstraints := f.queryText(constraintsSQL)
+			startCleanup().waitForCleanup()
+
+			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM billing.`+test.checkedTable+` WHERE xmin::text::bigint < `+laterID))
+			assert.Equal(t, expectedConstraints, f.queryText(constraintsSQL))
+		})
+	}
+}
+
+// accounts has a BEFORE UPDATE trigger, with which an assignment of its key locks the row FOR UPDATE.
+func TestRewriteDoesNotWaitForTheLockOfAForeignKey(t *testing.T) {
+	f := newFixture(t, "")
+	startCleanup, laterID := f.landWithoutCleanup(addPoint)
+	pgtest.Execute(t, pgtest.Connect(t, f.AppURL), `BEGIN; SELECT FROM accounts WHERE id = 7 FOR KEY SHARE`)
+	startCleanup()
+	f.waitUntil(`NOT EXISTS (SELECT FROM accounts WHERE xmin::text::bigint < ` + laterID + `)`)
+}
+
+func TestRewriteStartsBesideAnOldSnapshot(t *testing.T) {
+	f := newFixture(t, "")
+	reader := f.Connect(t)
+	f.beforeSwap = func() { pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) }
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	f.Exec(t, `SET session_replication_role = replica; UPDATE pgland.verdicts SET decided_at = decided_at - interval '1 hour'`)
+	f.waitUntil(`SELECT bool_and(` + isAfterSwapSQL + `) FROM accounts`)
+	pgtest.Execute(t, reader, `COMMIT`)
+	f.waitForCleanup()
+}
