@@ -91,7 +91,7 @@ func (r *reference) replayCase(record *caseRecord) *difference {
 	default:
 		found = r.compareLanding(record)
 	}
-	return cmp.Or(found, r.verifyReport(record))
+	return cmp.Or(found, record.inconsistency, r.verifyReport(record))
 }
 
 func compareWriteCounts(kind string, record *caseRecord, expected execution, actual model.Result) *difference {
@@ -133,7 +133,12 @@ func (r *reference) compareLanding(record *caseRecord) *difference {
 	if !expected.isValid() {
 		return describeOutcome("an invalid proposal lands ("+classifyError(expected.err)+" in plain SQL)", expected, record)
 	}
-	return cmp.Or(r.compareRows(record), compareLines("the effects differ", expected.effects, record.effects),
+	effects := record.effects
+	// compareLandedEffects has compared the payloads.
+	if record.LandedEffects != "" {
+		expected.effects, effects = removePayloads(expected.effects), removePayloads(effects)
+	}
+	return cmp.Or(r.compareRows(record), compareLines("the effects differ", expected.effects, effects),
 		compareWriteCounts("the verdict's counts differ", record, expected, *record.proposal.Verdict.Result))
 }
 

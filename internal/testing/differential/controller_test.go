@@ -75,6 +75,8 @@ type interleaving struct {
 	// retryCause is that of the case until holdGate has been called.
 	retryCause grammartest.RetryCause
 	gateHolder sync.WaitGroup
+	// failsSwap is true until failSwap has been called.
+	failsSwap bool
 	// records is in commit order. It omits the transactions that the landing blocked.
 	records []*transactionRecord
 
@@ -102,6 +104,10 @@ func (i *interleaving) runUntilEnd() {
 			if name == beforeFencePoint && i.retryCause != "" {
 				i.holdGate(i.retryCause)
 				i.retryCause = ""
+			}
+			if name == beforeSwapPoint && i.failsSwap {
+				i.failSwap()
+				i.failsSwap = false
 			}
 			i.resumed <- struct{}{}
 		case <-time.After(maxOpenDuration):

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -65,6 +66,8 @@ type caseRecord struct {
 	effects    []string
 	snapshot   []string
 	indexError error
+	// inconsistency is a disagreement between the subject's rows and what it gives to consumers.
+	inconsistency *difference
 }
 
 // startSubject adds failpoints to the server's PGLAND_FAILPOINTS.
@@ -130,7 +133,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	})
 	schedule := &interleaving{
 		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), retryCause: current.RetryCause,
-		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}), hidesCommit: s.usesBarrier,
+		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}), hidesCommit: s.usesBarrier, failsSwap: current.FailsFirstSwap,
 	}
 	record := &caseRecord{Case: current, name: name}
 	keyPrefix := rand.Text()
@@ -138,6 +141,10 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	recordProgress := func(proposal *model.Proposal) { record.proposal = proposal }
 	_, record.err = s.api.Rehearse(ctx, client.Submission{Source: source}, recordProgress)
 	record.wasRehearsed = record.err == nil && record.proposal.State == model.StateRehearsed
+	compareSubscriber := func() *difference { return nil }
+	if current.PublishedTable != "" {
+		compareSubscriber = s.startDecoding(current.PublishedTable)
+	}
 	if record.wasRehearsed {
 		schedule.runPhase(grammartest.PhaseBeforeLanding)
 		record.landingIndex = len(schedule.records)
@@ -158,8 +165,12 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	if record.err == nil && len(current.Effects) > 0 {
 		record.effects = s.listEffects(record.proposal.ID, keyPrefix)
 	}
+	record.inconsistency = compareSubscriber()
+	if record.err == nil && len(current.Effects) > 0 && current.LandedEffects != "" {
+		record.inconsistency = cmp.Or(record.inconsistency, s.compareLandedEffects(record))
+	}
 	if record.err == nil && record.proposal.Strategy == model.StrategyShadow {
-		s.waitForRewrite(record.proposal.ID)
+		record.inconsistency = cmp.Or(record.inconsistency, s.waitForRewrite(record.proposal.ID))
 		_, record.indexError = s.execute(s.getSession(true), verifyIndexesSQL)
 	}
 	if record.err == nil {
@@ -171,16 +182,14 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 }
 
 // waitForRewrite lets the comparison cover the rewrite after a swap, which could also fail the next case's transactions with 40001.
-// A constraint that the case has added can prevent it.
-func (s *subject) waitForRewrite(proposalID string) {
-	const timeout = 20 * time.Second
+func (s *subject) waitForRewrite(proposalID string) *difference {
 	sql := `SELECT job_id FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id WHERE transaction_id IS NOT NULL AND proposal_id = '` + proposalID + `'`
 	for startedAt := time.Now(); len(s.queryRows(s.getSession(true), sql)) > 0; time.Sleep(20 * time.Millisecond) {
-		if time.Since(startedAt) > timeout {
-			s.t.Logf("the rewrite of proposal %s has not ended after %s", proposalID, timeout)
-			return
+		if time.Since(startedAt) > operationTimeout {
+			return &difference{kind: "the rewrite does not end", description: fmt.Sprintf("proposal %s, after %s", proposalID, operationTimeout)}
 		}
 	}
+	return nil
 }
 
 func (s *subject) listEffects(proposalID, keyPrefix string) []string {

@@ -32,6 +32,8 @@ const (
 	ValuesPlaceholder = "/* values */"
 	// KeyPlaceholder stands in an effect query for a text that is unique to one submission.
 	KeyPlaceholder = "KEY_PREFIX"
+	// PublicationName is the publication of [Case.PublishedTable].
+	PublicationName = "warehouse"
 )
 
 // Scenario is everything that one seed generates.
@@ -73,6 +75,12 @@ type Case struct {
 	UndoesWrites bool
 	// RetryCause, unless it is empty, ends the landing's first fence while it closes the gate.
 	RetryCause RetryCause
+	// FailsFirstSwap ends the session of the first fence of the plan "shadow" after its last repair.
+	FailsFirstSwap bool
+	// LandedEffects, unless it is empty, is a query that returns the effects from the landed rows. Their payloads have generated values.
+	LandedEffects string
+	// PublishedTable, unless it is empty, has no row before the landing, and only its inserts are published.
+	PublishedTable string
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
 }
@@ -118,6 +126,8 @@ const (
 	PhaseBeforeLanding Phase = "between the rehearsal and the landing"
 	PhaseBeforeFence   Phase = "before the fence"
 	PhaseInsideFence   Phase = "inside the fence"
+	// PhaseAfterFailedSwap exists only with [Case.FailsFirstSwap].
+	PhaseAfterFailedSwap Phase = "after a failed swap"
 )
 
 // Transaction is a transaction of a customer or of an administrator.
