@@ -157,11 +157,11 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 		return describeSilentFollower(followers, upstreams), nil
 	case len(identities) < clusterSize:
 		return fmt.Sprintf("only %d of the cluster's %d nodes answer, and a logical replication slot on another would miss the change", len(identities), clusterSize), nil
+	case inactiveSlot != "":
+		return fmt.Sprintf("the standby of replication slot %s is not streaming, and has a logical replication slot that could miss the change", inactiveSlot), nil
 	case silentIndex >= 0:
 		return fmt.Sprintf("the node %s is in pgland's connection string but does not answer, and a logical replication slot on it would miss the change",
 			l[silentIndex].getAddress()), nil
-	case inactiveSlot != "":
-		return fmt.Sprintf("the standby of replication slot %s is not streaming, and has a logical replication slot that could miss the change", inactiveSlot), nil
 	}
 	return "", nil
 }

@@ -45,11 +45,55 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 	for _, oid := range j.rangedSequenceOIDs {
 		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5)`,
 			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0)
+		if err == nil {
+			err = j.checkRangeDigits(ctx, oid)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code that could format them reads them.
+func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
+	var rowCount int64
+	// Any such column can have got its values from the sequence.
+	isRead := slices.ContainsFunc(j.tables, func(t *table) bool {
+		return slices.ContainsFunc(t.generatedColumns, func(name string) bool { return !slices.Contains(t.generatedDefaults, name) })
+	})
+	for _, t := range j.tables {
+		for name, column := range t.facts.Columns {
+			if column.SequenceOID == sequenceOID && len(t.fragments) > 0 {
+				rowCount += j.expected.getWrites(t.Table).Inserted
+				isRead = isRead || t.isReadOnInsert(name)
+			}
+		}
+	}
+	if !isRead {
+		return nil
+	}
+	var sequenceName string
+	var hasMoreDigits bool
+	err := j.workers[0].GetConnection().QueryRow(ctx, `SELECT $1::oid::regclass::text, pg_catalog.length((seqstart + ($3::numeric - 1) * seqincrement)::text)
+		  > pg_catalog.length((coalesce(pg_catalog.pg_sequence_last_value($1::oid), seqmin) + $3::numeric * seqincrement)::text)
+		FROM pg_catalog.pg_sequence WHERE seqrelid = $2::text::regclass`, sequenceOID, getObjectName("range", j.id, sequenceOID), rowCount).Scan(&sequenceName, &hasMoreDigits)
+	if err == nil && hasMoreDigits {
+		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression or a trigger reads those", sequenceName)
+		refusal.Hint = "Put the INSERT before every UPDATE and DELETE."
+		return refusal
+	}
+	return err
+}
+
+// isReadOnInsert is true if a generated column or a trigger of t can read the column name of an inserted row.
+func (t *table) isReadOnInsert(name string) bool {
+	for _, column := range t.facts.Columns {
+		if column.Generation != "" && slices.Contains(column.Inputs, name) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.fragments, func(added *fragment) bool { return len(added.triggers) > 0 })
 }
 
 // waitForSequenceUse returns once each ranged sequence has advanced, or after maxSequenceWait.

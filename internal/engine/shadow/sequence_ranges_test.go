@@ -74,3 +74,31 @@ func TestSequenceThatWasNeverCalledIsClaimedAtOnce(t *testing.T) {
 	assert.Equal(t, "1", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`), "staging started again")
 	assert.Equal(t, "true", f.queryText(`SELECT nextval('entries_id_seq') > max(id) FROM entries`))
 }
+
+func TestRangeThatAddsADigitIsDeclinedIfCodeReadsItsValues(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		schema     string
+		position   string
+		isDeclined bool
+	}{
+		"generated column": {`ALTER TABLE invoices ADD number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED;`, "99000", true},
+		"trigger": {`ALTER TABLE invoices ADD number text;
+			CREATE FUNCTION set_number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.number := lpad(NEW.id::text, 5, '0'); RETURN NEW; END$$;
+			CREATE TRIGGER set_number BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION set_number();`, "200000", true},
+		"same digits": {`ALTER TABLE invoices ADD number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED;`, "90000", false},
+		"no reader":   {"", "200000", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE invoices (id serial PRIMARY KEY, item_id int); SELECT setval('invoices_id_seq', 10000);` + test.schema})
+			f.Exec(t, `SET event_triggers = off; CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval, has_conflicted boolean)
+				RETURNS bigint RETURN `+test.position)
+			_, err := f.finish(f.newLanding(f.submit(incrementSQL + `INSERT INTO invoices (item_id) SELECT id FROM items`)))
+			if test.isDeclined {
+				assert.ErrorContains(t, err, "more digits")
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+}
