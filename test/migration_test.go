@@ -205,4 +205,10 @@ UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AN
 	}, nil)
 	require.NoError(t, err)
 	require.Contains(t, refused.Verdict.Refusal.Message, "can change a setting")
+	refused, err = h.api.Rehearse(h.ctx, client.Submission{
+		Source: "-- pgland:migration\nSELECT set_config('TimeZone', 'Asia/Tokyo', false);\nALTER TABLE ranks ADD ends_at timestamptz DEFAULT '2030-01-01';",
+	}, nil)
+	require.NoError(t, err)
+	require.Equal(t, model.ReasonUnsupported, refused.Reason)
+	require.Contains(t, refused.Verdict.Refusal.Message, "can change a setting")
 }

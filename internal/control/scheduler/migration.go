@@ -111,6 +111,10 @@ func (j *migrationJob) refuseMigration(ctx context.Context, part store.Part) err
 	refusal.Hint = strings.TrimSpace(fmt.Sprintf("%s The migration stopped at part %d of %d: `pgland show %s` has it.", refusal.Hint, part.Number, len(j.parts), failed.ID))
 	if part.Number > 1 {
 		refusal.Hint += " The earlier parts stay, so delete their statements before you submit the file again."
+		earlier, refused := j.parts[part.Number-2], j.parts[part.Number-1]
+		if earlier != nil && refused != nil && max(earlier.Line, earlier.LastLine) >= refused.Line && earlier.Line <= max(refused.Line, refused.LastLine) {
+			refusal.Hint += fmt.Sprintf(" Line %d can be half applied, so keep what no landed part has done.", refused.Line)
+		}
 	}
 	return refusal
 }

@@ -57,6 +57,9 @@ func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequ
 			Result: model.Result{Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{}},
 		},
 	}}
+	for _, section := range file.Migration.Sections {
+		r.schema.FileStatements = append(r.schema.FileStatements, section.SchemaStatements...)
+	}
 	if len(file.Migration.ListChangeSources()) > 1 {
 		r.evidence.Changes = map[int]rehearsedChange{}
 	}
@@ -87,6 +90,9 @@ func (r *migrationRehearsal) rehearseSection(ctx context.Context, sections []pro
 	for _, step := range steps {
 		r.evidence.Parts = append(r.evidence.Parts, &step)
 		r.parts = append(r.parts, model.MigrationPart{Line: step.Line, Description: step.Description, Statements: step.ListStatements()})
+	}
+	if err == nil {
+		err = r.schema.CheckChange(section.BlockStatements)
 	}
 	if err != nil || section.ChangeSource == "" {
 		return err
@@ -174,8 +180,8 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	if err == nil && !isCommitted && len(laterSections) > 0 && rehearsed.FailedCheck == nil {
 		err = fmt.Errorf("a second execution of the data change of proposal %s failed", r.request.Job.ProposalID)
 	}
-	if err == nil && len(laterSections) > 0 && laterSections[0].ChangeSource != "" {
-		err = migration.CheckSessionState(file, rehearsed.Evidence.Footprint)
+	if err == nil {
+		err = migration.CheckSessionState(ctx, session.GetConnection(), file, rehearsed.Evidence.Footprint, laterSections)
 	}
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err

@@ -4,20 +4,22 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/migration"
 	"github.com/pgland/pgland/model"
 )
 
-// cleanupTimeout limits one try of a cleanup, which can wait for a customer's transaction. The leader repeats it.
+// cleanupTimeout limits the cleanup that precedes a step's refusal, which can wait for a customer's transaction. The leader completes it.
 const cleanupTimeout = 20 * time.Second
 
 func (t *term) newSchemaLander() *migration.Lander {
-	return &migration.Lander{Pool: t.Pool, Fences: t.fences, Load: t.load, ContentionTimeout: t.Config.ContentionTimeout.Duration()}
+	return &migration.Lander{
+		Pool: t.Pool, Fences: t.fences, Load: t.load, ContentionTimeout: t.Config.ContentionTimeout.Duration(), WaitForStandbyReaders: t.stager.WaitForStandbyReaders,
+	}
 }
 
 // landSchemaStep takes a claimed schema step to its verdict.
@@ -67,7 +69,8 @@ func (t *term) cleanUpSchemaStep(ctx context.Context, request migration.Request)
 	return t.newSchemaLander().CleanUp(ctx, request)
 }
 
-// cleanUpRefusedSteps also covers the steps that were cancelled, or whose server died.
+// cleanUpRefusedSteps also covers the steps that were cancelled, or whose server died. It starts each cleanup that
+// is not running. Those have no timeout, because DROP INDEX CONCURRENTLY must outlast the open transactions of its table.
 func (t *term) cleanUpRefusedSteps(ctx context.Context) error {
 	cleanups, err := t.Store.ListSchemaCleanups(ctx)
 	if err == nil && len(cleanups) > 0 {
@@ -77,20 +80,31 @@ func (t *term) cleanUpRefusedSteps(ctx context.Context) error {
 		return err
 	}
 	for _, cleanup := range cleanups {
-		request := migration.Request{
-			Lease: store.Lease{ProposalID: cleanup.ProposalID}, Role: cleanup.Role,
-			ReportProgress: func(context.Context, string, *model.Attempt) error { return nil },
+		if _, isRunning := t.runningCleanups.LoadOrStore(cleanup.ProposalID, true); isRunning {
+			continue
 		}
-		cleanupError := json.Unmarshal([]byte(cleanup.Step), &request.Step)
-		if cleanupError == nil {
-			cleanupError = t.cleanUpSchemaStep(ctx, request)
-		}
-		if cleanupError == nil {
-			cleanupError = t.Store.DeleteSchemaCleanup(ctx, cleanup.ProposalID)
-		}
-		if cleanupError != nil {
-			err = errors.Join(err, fmt.Errorf("proposal %s: %w", cleanup.ProposalID, cleanupError))
-		}
+		t.tasks.Go(func() {
+			defer t.runningCleanups.Delete(cleanup.ProposalID)
+			err := panics.Call(func() error { return t.completeCleanup(ctx, cleanup) })
+			if err != nil && ctx.Err() == nil {
+				t.Logger.Warn("cannot clean up a refused schema step", "proposal", cleanup.ProposalID, "error", err)
+			}
+		})
 	}
-	return err
+	return nil
+}
+
+func (t *term) completeCleanup(ctx context.Context, cleanup store.SchemaCleanup) error {
+	request := migration.Request{
+		Lease: store.Lease{ProposalID: cleanup.ProposalID}, Role: cleanup.Role,
+		ReportProgress: func(context.Context, string, *model.Attempt) error { return nil },
+	}
+	err := json.Unmarshal([]byte(cleanup.Step), &request.Step)
+	if err == nil {
+		err = t.newSchemaLander().CleanUp(ctx, request)
+	}
+	if err != nil {
+		return err
+	}
+	return t.Store.DeleteSchemaCleanup(ctx, cleanup.ProposalID)
 }

@@ -36,6 +36,8 @@ type term struct {
 	viewMaintainers viewMaintainerRegistry
 	connections     connectionSlots
 	admission       *admissionQueue[*footprint.Footprint]
+	// runningCleanups has the IDs of the schema steps whose cleanup is running.
+	runningCleanups sync.Map
 
 	done   <-chan struct{}
 	cancel context.CancelFunc

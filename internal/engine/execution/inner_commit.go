@@ -61,11 +61,24 @@ func (p *Program) listInvokedCode(ctx context.Context, connection *pgx.Conn, obj
 	return pgx.AppendRows(statements, rows, pgx.RowToStructByPos[invokedCode])
 }
 
+// ListStoredCode returns the code of the functions, views, rules and defaults of objectOIDs, or all if that is nil.
+func ListStoredCode(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) ([]string, error) {
+	rows, _ := connection.Query(ctx, invokedCodeQuery, objectOIDs)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (text string, err error) {
+		err = row.Scan(nil, &text)
+		return text, err
+	})
+}
+
 // VerifyInnerCommit returns a *model.Refusal if the file has a COMMIT before the end of its change, and ignoring
 // that can change the result. objectOIDs has the relations and functions that it can use, and is nil if that is any.
 func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) error {
 	if p.File.InnerCommitLine == 0 {
 		return nil
+	}
+	err := p.verifyCommittingLoops(ctx, connection)
+	if err != nil {
+		return err
 	}
 	codes, err := p.listInvokedCode(ctx, connection, objectOIDs, p.File.InnerCommitLine)
 	var triggerName *string

@@ -108,11 +108,8 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 	transaction := &Transaction{
 		Secret: rand.Text(), session: s, program: program, options: options, observations: newObservations(program),
 	}
-	if s.isReadOnlyByTrigger {
-		return transaction, &model.Refusal{
-			Reason:  model.ReasonUnsupported,
-			Message: fmt.Sprintf("sessions of role %q are read-only, because an event trigger on login sets default_transaction_read_only", s.role),
-		}
+	if err := s.VerifyWritable(); err != nil {
+		return transaction, err
 	}
 	if (s.hasSerializableDefault || s.isSerializableByTrigger) && !program.File.SelectsIsolationLevel {
 		return transaction, &model.Refusal{
@@ -137,6 +134,17 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 	}
 	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, options.WatchKey)
 	return transaction, transaction.Send(ctx, batch)
+}
+
+// VerifyWritable returns a *model.Refusal if an event trigger on login has made the session read-only.
+func (s *Session) VerifyWritable() error {
+	if !s.isReadOnlyByTrigger {
+		return nil
+	}
+	return &model.Refusal{
+		Reason:  model.ReasonUnsupported,
+		Message: fmt.Sprintf("sessions of role %q are read-only, because an event trigger on login sets default_transaction_read_only", s.role),
+	}
 }
 
 // QueueInitialSetup completes BeginWithoutSetup. Its statements keep locks on system

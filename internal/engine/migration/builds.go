@@ -2,7 +2,8 @@ package migration
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -10,49 +11,67 @@ import (
 
 	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/sql/schemastep"
+	"github.com/pgland/pgland/model"
 )
 
 // builder runs the builds of a step, on a branch or on the primary.
 type builder struct {
 	session *session
-	// runTransaction commits a transaction, and guardScan calls work that holds a snapshot.
-	runTransaction func(context.Context, schemastep.Transaction) error
-	guardScan      func(ctx context.Context, scan func(context.Context) error) error
+	// runTransaction commits a transaction if verify, which it calls under the tables' locks, returns nil.
+	runTransaction func(ctx context.Context, transaction schemastep.Transaction, verify func(context.Context) error) error
+	// guardScan calls work that holds a snapshot.
+	guardScan func(ctx context.Context, build schemastep.Build, scan func(context.Context) error) error
 }
 
-// findBuild returns the state of the object that has the marker of build.
-func (b builder) findBuild(ctx context.Context, build schemastep.Build) (isPresent, isValid bool, err error) {
-	if build.Kind == schemastep.BuildValidation {
-		return true, false, nil
+// builtObject is a row of pgland.list_step_builds.
+type builtObject struct {
+	Marker string
+	OID    uint32
+	// Name is qualified and quoted for an index, and neither for a constraint.
+	Name            string
+	TableOID        uint32
+	Table           string
+	ReferencedTable *string
+	IsIndex         bool
+	IsValid         bool
+}
+
+func listBuiltObjects(ctx context.Context, current *session) ([]builtObject, error) {
+	return queryCatalog(ctx, current, pgx.RowToStructByPos[builtObject], `SELECT * FROM pgland.list_step_builds()`)
+}
+
+// findBuild returns the object of build's table that has its marker, or nil.
+func (b builder) findBuild(ctx context.Context, build schemastep.Build) (*builtObject, error) {
+	tableOIDs, err := b.session.resolveTables(ctx, build.Table)
+	if err != nil {
+		return nil, err
 	}
-	err = b.session.GetConnection().QueryRow(ctx, `
-		SELECT convalidated FROM pg_catalog.pg_constraint
-		WHERE conrelid = pg_catalog.to_regclass($1) AND conname = $2::pg_catalog.name AND pg_catalog.obj_description(oid, 'pg_constraint') = $3::pg_catalog.text
-		UNION ALL
-		SELECT indisvalid FROM pg_catalog.pg_index JOIN pg_catalog.pg_class c ON c.oid = indexrelid
-		WHERE indrelid = pg_catalog.to_regclass($1) AND relname = $3::pg_catalog.name`, build.Table, build.Name, build.Marker).Scan(&isValid)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return false, false, nil
+	objects, err := listBuiltObjects(ctx, b.session)
+	index := slices.IndexFunc(objects, func(object builtObject) bool {
+		return object.Marker == build.Marker && slices.Contains(tableOIDs, object.TableOID)
+	})
+	if index < 0 {
+		return nil, err
 	}
-	return err == nil, isValid, err
+	return &objects[index], nil
 }
 
 // completeBuilds continues after whatever an earlier call has committed.
 func (b builder) completeBuilds(ctx context.Context, step schemastep.Step) error {
 	for _, build := range step.Builds {
-		isPresent, isValid, err := b.findBuild(ctx, build)
+		object, err := b.findBuild(ctx, build)
 		switch {
 		case err != nil:
 			return err
-		case isValid:
+		case object != nil && object.IsValid:
 			continue
-		case isPresent && build.Kind == schemastep.BuildIndex:
-			err = b.dropBuild(ctx, build)
-		case !isPresent && build.Kind == schemastep.BuildConstraint:
-			err = b.addConstraint(ctx, build)
+		case object != nil && object.IsIndex:
+			err = b.dropObject(ctx, *object)
+		case object == nil && build.Kind == schemastep.BuildConstraint:
+			err = b.addConstraint(ctx, step, build)
 		}
 		if err == nil {
-			err = b.guardScan(ctx, func(ctx context.Context) error { return b.session.execute(ctx, build.Scan) })
+			err = b.guardScan(ctx, build, func(ctx context.Context) error { return b.runScan(ctx, build) })
 		}
 		if err != nil {
 			return err
@@ -61,43 +80,108 @@ func (b builder) completeBuilds(ctx context.Context, step schemastep.Step) error
 	return nil
 }
 
-func (b builder) addConstraint(ctx context.Context, build schemastep.Build) error {
-	if build.Probe != "" {
-		err := b.guardScan(ctx, func(ctx context.Context) error { return b.runProbe(ctx, build) })
+// verifyBuilds precedes the commit of step, under its tables' locks. After an error, completeBuilds repeats the build.
+func (b builder) verifyBuilds(ctx context.Context, step schemastep.Step) error {
+	for _, build := range step.Builds {
+		if build.Kind == schemastep.BuildValidation {
+			continue
+		}
+		object, err := b.findBuild(ctx, build)
+		if err != nil {
+			return err
+		}
+		if object == nil || !object.IsValid {
+			return fmt.Errorf("the %s %s of %s is missing or invalid", build.Kind, build.Name, build.Table)
+		}
+	}
+	return nil
+}
+
+func (b builder) runScan(ctx context.Context, build schemastep.Build) error {
+	problem, err := findUnprovenCode(ctx, b.session, build.ListEvaluatedSQL()...)
+	switch {
+	case err != nil:
+		return err
+	case problem == "":
+		return b.session.execute(ctx, build.Scan)
+	case build.Kind != schemastep.BuildIndex:
+		return b.session.commitGuarded(ctx, build.Scan)
+	}
+	return &model.Refusal{
+		Reason: model.ReasonUnsupported, Message: "the index's expressions can reach " + problem + ", and nothing limits what a concurrent build's functions do",
+		Hint: "Declare each function that they, a domain, a cast or an operator call STABLE or IMMUTABLE, without EXECUTE. Or create the index with your migration tool.",
+	}
+}
+
+func (b builder) addConstraint(ctx context.Context, step schemastep.Step, build schemastep.Build) error {
+	if build.Violation != nil {
+		err := b.guardScan(ctx, build, func(ctx context.Context) error { return b.runProbe(ctx, build) })
 		if err != nil {
 			return err
 		}
 	}
-	return b.runTransaction(ctx, build.Add)
+	return b.runTransaction(ctx, build.Add, func(ctx context.Context) error { return verifyDependencies(ctx, b.session, step) })
 }
 
+// runProbe reads the rows that VALIDATE CONSTRAINT would, and so ignores row security.
 func (b builder) runProbe(ctx context.Context, build schemastep.Build) error {
-	var isViolated bool
-	err := b.session.GetConnection().QueryRow(ctx, "SELECT EXISTS ("+build.Probe+")").Scan(&isViolated)
+	connection := b.session.GetConnection()
+	problem, err := findUnprovenCode(ctx, b.session, build.ListEvaluatedSQL()...)
+	if err != nil {
+		return err
+	}
+	defer b.session.Rollback(ctx)
+	var hasRowSecurity, isViolated bool
+	batch := &pgx.Batch{}
+	batch.Queue(`BEGIN`)
+	batch.Queue(`SELECT pg_catalog.row_security_active($1::pg_catalog.text)`, build.Table).QueryRow(func(row pgx.Row) error { return row.Scan(&hasRowSecurity) })
+	err = connection.SendBatch(ctx, batch).Close()
+	source := build.Table
+	if err == nil && hasRowSecurity {
+		source = "pg_temp.pgland_probe"
+		_, err = connection.Exec(ctx, `SELECT pgland.create_probe_view($1::pg_catalog.text, $2::pg_catalog.regclass, $3::pg_catalog.bool)`,
+			b.session.secret, build.Table, build.Violation.IncludesChildren)
+	}
+	search := func() error {
+		return connection.QueryRow(ctx, "SELECT EXISTS (SELECT "+build.Violation.FormatClauses(source)+")").Scan(&isViolated)
+	}
+	if err == nil && problem != "" {
+		err = b.session.runGuarded(ctx, search)
+	} else if err == nil {
+		err = search()
+	}
 	if err != nil || !isViolated {
 		return err
 	}
-	return &pgconn.PgError{SeverityUnlocalized: "ERROR", Code: pgerrcode.CheckViolation, Message: "some rows violate it", Detail: "SELECT *" + build.Probe[len("SELECT"):]}
+	return &pgconn.PgError{
+		SeverityUnlocalized: "ERROR", Code: pgerrcode.CheckViolation, Message: "some rows violate it", Detail: "SELECT * " + build.Violation.FormatClauses(build.Table),
+	}
 }
 
-func (b builder) dropBuild(ctx context.Context, build schemastep.Build) error {
+// dropObject drops an index by its marker, and a constraint only if its name denotes the same one under the table's lock.
+func (b builder) dropObject(ctx context.Context, object builtObject) error {
 	failpoint.Inject("schema_step_before_drop")
-	if build.Kind == schemastep.BuildIndex {
-		return b.session.execute(ctx, build.Drop.Statements...)
+	if object.IsIndex {
+		return b.session.execute(ctx, "DROP INDEX CONCURRENTLY IF EXISTS "+object.Name)
 	}
-	return b.runTransaction(ctx, build.Drop)
+	return b.runTransaction(ctx, schemastep.NewConstraintDrop(object.Table, object.Name, object.ReferencedTable), func(ctx context.Context) error {
+		objects, err := listBuiltObjects(ctx, b.session)
+		if err == nil && !slices.ContainsFunc(objects, func(current builtObject) bool {
+			return current.OID == object.OID && current.Table == object.Table && current.Name == object.Name
+		}) {
+			err = fmt.Errorf("the constraint %s of %s was replaced, renamed or dropped", object.Name, object.Table)
+		}
+		return err
+	})
 }
 
-// dropBuilds is the cleanup of a step that will not commit.
+// dropBuilds is the cleanup of a step that will not commit. It also finds the objects of a table that was renamed.
 func (b builder) dropBuilds(ctx context.Context, step schemastep.Step) error {
-	for _, build := range step.Builds {
-		isPresent, _, err := b.findBuild(ctx, build)
-		if err == nil && isPresent && build.Kind != schemastep.BuildValidation {
-			err = b.dropBuild(ctx, build)
-		}
-		if err != nil {
-			return err
+	objects, err := listBuiltObjects(ctx, b.session)
+	for _, object := range objects {
+		if err == nil && step.HasMarker(object.Marker) {
+			err = b.dropObject(ctx, object)
 		}
 	}
-	return nil
+	return err
 }

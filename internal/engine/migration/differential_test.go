@@ -149,6 +149,10 @@ func generateMigration(random *rand.Rand, number int) string {
 	sql := strings.Join(statements, ";\n") + ";"
 	// In one transaction, PostgreSQL rejects ALTER TABLE after an update that has queued a deferred check.
 	if random.IntN(2) == 1 && !strings.Contains(statements[0], "INITIALLY DEFERRED") {
+		// A block cannot set a default after its backfill.
+		if strings.Contains(statements[2], "SET DEFAULT") {
+			sql = strings.Replace(sql, statements[1], statements[1]+"; COMMIT AND CHAIN", 1)
+		}
 		sql = "BEGIN;\n" + sql + "\nCOMMIT;"
 	}
 	return strings.ReplaceAll(sql, "@", fmt.Sprintf("n%d_", number))

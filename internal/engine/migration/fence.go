@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,19 +14,36 @@ import (
 	"github.com/pgland/pgland/internal/sql/schemastep"
 )
 
-// maintenanceLockWait exceeds the default deadlock_timeout, after which PostgreSQL cancels an autovacuum that has the table.
+// maintenanceLockWait exceeds the session's deadlock_timeout, after which PostgreSQL cancels an autovacuum that has the table.
 const maintenanceLockWait = 1500 * time.Millisecond
 
-// runFence commits transaction in a fence, with the step's verdict if isLast.
-func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transaction, isLast bool) error {
+// listLockableTables returns those of the quoted names on which the role can run LOCK TABLE. That needs more privileges than a foreign key does.
+func (s *session) listLockableTables(ctx context.Context, names []string) ([]string, error) {
+	rows, _ := s.GetConnection().Query(ctx, `
+		SELECT name FROM pg_catalog.unnest($1::pg_catalog.text[]) name JOIN pg_catalog.pg_class ON oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(name)::pg_catalog.oid
+		WHERE relkind OPERATOR(pg_catalog.=) ANY ('{r, p}'::pg_catalog."char"[]) AND pg_catalog.has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE, MAINTAIN')`, names)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// runFence commits transaction in a fence, with the step's verdict if isLast. It calls verify while no other command can alter the tables.
+func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transaction, isLast bool, verify func(context.Context) error) error {
 	fences := w.lander.Fences
 	connection := w.session.GetConnection()
-	// LOCK TABLE needs more privileges than a foreign key does.
-	rows, _ := connection.Query(ctx, `
-		SELECT name FROM pg_catalog.unnest($1::pg_catalog.text[]) name
-		WHERE name <> '' AND pg_catalog.has_table_privilege(pg_catalog.to_regclass(nullif(name, '')), 'UPDATE, DELETE, TRUNCATE, MAINTAIN')`,
-		append([]string{transaction.Table}, transaction.ReferencedTables...))
-	tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	names := transaction.ListTables()
+	if isLast {
+		for _, build := range w.Step.Builds {
+			names = append(names, build.Table)
+		}
+	}
+	verifiedTables, err := w.session.listLockableTables(ctx, slices.Compact(slices.Sorted(slices.Values(names))))
+	if err != nil {
+		return err
+	}
+	tables := slices.DeleteFunc(slices.Clone(verifiedTables), func(table string) bool { return !slices.Contains(transaction.ListTables(), table) })
+	isGuarded, err := w.needsGuard(ctx, transaction)
+	if err == nil {
+		err = w.waitForStandbyReaders(ctx, transaction)
+	}
 	if err != nil {
 		return err
 	}
@@ -35,7 +53,17 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 	}
 	defer finish()
 	return fences.Run(ctx, fence.Transaction{Connection: connection, LockWait: maintenanceLockWait}, func(ctx context.Context, guard *fence.Guard) error {
-		err := w.prepareFence(ctx, guard, transaction, tables, isLast)
+		var baseline string
+		err := w.prepareFence(ctx, guard, verifiedTables, isLast, verify)
+		if err == nil && isGuarded {
+			err = w.session.beginGuard(ctx)
+		}
+		if err == nil && slices.Contains(tables, transaction.Table) {
+			err = w.session.warmUp(ctx, transaction.Table)
+		}
+		if err == nil && isGuarded {
+			baseline, err = w.session.readGuardBaseline(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -46,16 +74,9 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 		}
 		batch.Queue(`SELECT pg_catalog.set_config('lock_timeout', $1, true), pg_catalog.set_config('pgland.fence_started_at', pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.numeric::pg_catalog.text, true)`,
 			fmt.Sprint(fences.GetWaitLimit().Milliseconds()*2/3))
-		// Customers write the tables in an unknown order. The opposite one would deadlock in every attempt.
-		rand.Shuffle(len(tables), func(left, right int) { tables[left], tables[right] = tables[right], tables[left] })
-		for _, table := range tables {
-			if !slices.Contains(transaction.ReferencedTables, table) {
-				break
-			}
-			batch.Queue(fmt.Sprintf("LOCK TABLE %s IN %s MODE", table, transaction.ReferenceLockMode))
-		}
-		for _, sql := range transaction.Statements {
-			batch.Queue(sql)
+		queueStatements(batch, transaction, tables)
+		if isGuarded {
+			w.session.queueGuardEnd(batch, baseline)
 		}
 		if isLast {
 			batch.Queue(`SELECT pgland.insert_schema_verdict($1, $2)`, w.session.secret, w.ProposalID)
@@ -65,8 +86,32 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 	})
 }
 
+// needsGuard is false for a cleanup that reaches no code, so that it also runs for a role that has become read-only.
+func (w *stepWorker) needsGuard(ctx context.Context, transaction schemastep.Transaction) (bool, error) {
+	if !w.isCleanup {
+		return true, nil
+	}
+	problem, err := findUnprovenCode(ctx, w.session, transaction.Statements...)
+	return problem != "", err
+}
+
+// queueStatements takes those of transaction's tables that the role can lock.
+func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, tables []string) {
+	// Customers write the tables in an unknown order. The opposite one would deadlock in every attempt.
+	rand.Shuffle(len(tables), func(left, right int) { tables[left], tables[right] = tables[right], tables[left] })
+	for _, table := range tables {
+		if !slices.Contains(transaction.ReferencedTables, table) {
+			break
+		}
+		batch.Queue(fmt.Sprintf("LOCK TABLE %s IN %s MODE", table, transaction.ReferenceLockMode))
+	}
+	for _, sql := range transaction.Statements {
+		batch.Queue(sql)
+	}
+}
+
 // prepareFence does the work that blocks no customer. tables has those that the role can lock.
-func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, transaction schemastep.Transaction, tables []string, isLast bool) error {
+func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, tables []string, isLast bool, verify func(context.Context) error) error {
 	for _, table := range tables {
 		guard.SetActivity("waiting for a vacuum or a schema change of " + table)
 		err := w.session.execute(ctx, "LOCK TABLE "+table+" IN SHARE UPDATE EXCLUSIVE MODE")
@@ -75,12 +120,6 @@ func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, trans
 		}
 	}
 	guard.SetActivity("changing the schema")
-	if slices.Contains(tables, transaction.Table) {
-		err := w.session.warmUp(ctx, transaction.Table)
-		if err != nil {
-			return err
-		}
-	}
 	if !w.isCleanup {
 		preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
 		if isLast {
@@ -91,5 +130,32 @@ func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, trans
 			return err
 		}
 	}
-	return nil
+	return verify(ctx)
+}
+
+// waitForMaintenance waits for a vacuum or a schema change of table without a snapshot, for which a concurrent index build would wait in turn.
+func (w *stepWorker) waitForMaintenance(ctx context.Context, table string) error {
+	tables, err := w.session.listLockableTables(ctx, []string{table})
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	defer w.session.Rollback(ctx)
+	return w.session.execute(ctx, "BEGIN", fmt.Sprint("SET LOCAL lock_timeout = ", maintenanceLockWait.Milliseconds()), "LOCK TABLE "+table+" IN SHARE UPDATE EXCLUSIVE MODE")
+}
+
+// waitForStandbyReaders fails if a standby's replay of transaction's lock could delay customers' commits.
+func (w *stepWorker) waitForStandbyReaders(ctx context.Context, transaction schemastep.Transaction) error {
+	tableOIDs, err := w.session.resolveTables(ctx, transaction.ListTables()...)
+	if err != nil || len(tableOIDs) == 0 || w.lander.WaitForStandbyReaders == nil {
+		return err
+	}
+	tableOIDs, err = queryCatalogValue[[]uint32](ctx, w.session, `SELECT pgland.list_inheritance_family($1::oid[])`, tableOIDs)
+	if err != nil {
+		return err
+	}
+	reader, err := w.lander.WaitForStandbyReaders(ctx, tableOIDs, maintenanceLockWait)
+	if reader != "" {
+		return errors.New(reader)
+	}
+	return err
 }

@@ -1,6 +1,6 @@
 package migration
 
-// A schema session has none of an execution's guards, so it must not run code that the file has written.
+// This file refuses the statements whose functions could change between a scan and its commit.
 
 import (
 	"context"
@@ -42,20 +42,20 @@ func (r *Rehearser) checkFunctions(ctx context.Context, current *session, statem
 	switch {
 	case definition.GetReplace():
 		_, name := syntax.SplitName(definition.Funcname)
-		err = current.GetConnection().QueryRow(ctx, findDependentSQL, name).Scan(&found)
+		found, err = queryCatalogValue[*string](ctx, current, findDependentSQL, name)
 		if found != nil {
 			refusal.Message = fmt.Sprintf("the function %s cannot be replaced in a migration, because %s relies on its present results", name, *found)
 			refusal.Hint = "Give the new function another name, or replace it with your migration tool."
 		}
 	case tree.GetCreateExtensionStmt() != nil:
-		err = current.GetConnection().QueryRow(ctx, `SELECT CASE count(*) WHEN 0 THEN $1::pg_catalog.text END FROM pg_catalog.pg_extension WHERE extname = $1`,
-			tree.GetCreateExtensionStmt().Extname).Scan(&found)
+		found, err = queryCatalogValue[*string](ctx, current, `SELECT CASE count(*) WHEN 0 THEN $1::pg_catalog.text END FROM pg_catalog.pg_extension WHERE extname = $1`,
+			tree.GetCreateExtensionStmt().Extname)
 		if found != nil {
 			refusal.Message = fmt.Sprintf("the extension %s is not installed, and a migration cannot run its script", *found)
 			refusal.Hint = "Have an administrator install it, and submit the file again."
 		}
 	case r.hasDefinedFunction:
-		err = current.GetConnection().QueryRow(ctx, findStoredCodeSQL, schemastep.ListEvaluatedNames(tree)).Scan(&found)
+		found, err = queryCatalogValue[*string](ctx, current, findStoredCodeSQL, schemastep.ListEvaluatedNames(tree))
 		if found != nil {
 			refusal.Message = fmt.Sprintf("the schema statement would evaluate %s, which can call a function that this file defines", *found)
 			refusal.Hint = "Land the function as a migration of its own, and then this statement."

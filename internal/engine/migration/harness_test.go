@@ -127,6 +127,7 @@ func (f *fixture) landMigration(sql string) (steps []schemastep.Step) {
 			require.NoError(f.t, f.lander.Land(f.t.Context(), f.newRequest(step)), sql)
 		}
 		steps = append(steps, planned...)
+		require.NoError(f.t, rehearser.CheckChange(section.BlockStatements), sql)
 		runPsql(f.t, f.branch, section.ChangeSource)
 		runPsql(f.t, f.primary, section.ChangeSource)
 	}

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Lander struct {
 	Load   *primaryload.Monitor
 	// ContentionTimeout limits the time of a step's failed attempts.
 	ContentionTimeout time.Duration
+	// WaitForStandbyReaders can be nil. It describes a reader for which a lock on tableOIDs would delay commits after timeout, or returns "".
+	WaitForStandbyReaders func(ctx context.Context, tableOIDs []uint32, timeout time.Duration) (string, error)
 }
 
 // Request is a schema step of a stored part.
@@ -189,25 +192,41 @@ func (w *stepWorker) closeSession() {
 func (w *stepWorker) newBuilder() builder {
 	return builder{
 		session: w.session, guardScan: w.guardScan,
-		runTransaction: func(ctx context.Context, transaction schemastep.Transaction) error {
-			return w.runFence(ctx, transaction, false)
+		runTransaction: func(ctx context.Context, transaction schemastep.Transaction, verify func(context.Context) error) error {
+			return w.runFence(ctx, transaction, false, verify)
 		},
 	}
 }
 
 func (w *stepWorker) attemptStep(ctx context.Context) error {
-	err := w.newBuilder().completeBuilds(ctx, w.Step)
+	builds := w.newBuilder()
+	err := w.waitForOtherSteps(ctx)
+	if err == nil {
+		err = verifyDependencies(ctx, w.session, w.Step)
+	}
+	if err == nil && len(w.Step.Builds) > 0 {
+		err = w.session.commitGuarded(ctx) // It refuses a read-only role, which a scan without the guards would not.
+	}
+	if err == nil {
+		err = builds.completeBuilds(ctx, w.Step)
+	}
 	if err != nil {
 		return err
 	}
 	if len(w.Step.Builds) > 0 {
 		failpoint.Inject("schema_step_after_builds")
 	}
-	return w.runFence(ctx, w.Step.Commit, true)
+	return w.runFence(ctx, w.Step.Commit, true, func(ctx context.Context) error {
+		return cmp.Or(verifyDependencies(ctx, w.session, w.Step), builds.verifyBuilds(ctx, w.Step))
+	})
 }
 
 // guardScan cancels scan if customers fall behind, and then waits until they have caught up.
-func (w *stepWorker) guardScan(ctx context.Context, scan func(context.Context) error) error {
+func (w *stepWorker) guardScan(ctx context.Context, build schemastep.Build, scan func(context.Context) error) error {
+	err := w.waitForMaintenance(ctx, build.Table)
+	if err != nil {
+		return err
+	}
 	detector := w.lander.Load.NewOverloadDetector()
 	scanContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -216,7 +235,7 @@ func (w *stepWorker) guardScan(ctx context.Context, scan func(context.Context) e
 			cancel(errScanCancelled)
 		}
 	}()
-	err := scan(scanContext)
+	err = scan(scanContext)
 	if err == nil || !errors.Is(context.Cause(scanContext), errScanCancelled) {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -97,11 +98,16 @@ func TestRefusedStepLeavesNothing(t *testing.T) {
 		`ALTER TABLE ledger ALTER amount SET NOT NULL`:                        pgerrcode.CheckViolation,
 		`ALTER TABLE ledger ADD FOREIGN KEY (account_id) REFERENCES accounts`: pgerrcode.ForeignKeyViolation,
 		`ALTER TABLE ledger ADD UNIQUE (id, day)`:                             pgerrcode.UniqueViolation,
-		`ALTER TABLE accounts ADD CONSTRAINT taken CHECK (balance > 0)`:       pgerrcode.DuplicateObject,
-		`CREATE INDEX taken ON accounts (balance)`:                            pgerrcode.DuplicateTable,
+		`ALTER TABLE accounts ADD CONSTRAINT taken CHECK (balance > 0)`:       "",
+		`CREATE INDEX taken ON accounts (balance)`:                            "",
 	} {
+		f.branch = installtest.NewDatabase(t, schemaSQL) // The primary has none of the earlier steps.
 		request := f.newRequest(f.planStep(sql))
-		require.Equal(t, code, requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonSQLError).SQLState, sql)
+		reason := model.ReasonSQLError
+		if code == "" { // The name was free in the rehearsal.
+			reason = model.ReasonDrift
+		}
+		require.Equal(t, code, requireRefusal(t, f.lander.Land(t.Context(), request), reason).SQLState, sql)
 		require.NoError(t, f.lander.CleanUp(t.Context(), request))
 		require.Equal(t, initial, dumpDatabase(t, f.primary), sql)
 		require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pg_index WHERE NOT indisvalid`), sql)
@@ -195,7 +201,7 @@ func TestSchemaSessionRunsNoFunctionOfTheFile(t *testing.T) {
 	runPsql(t, f.branch, `CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE INDEX ON plans (fold(name))`)
 	const definition = "CREATE OR REPLACE FUNCTION score(accounts) RETURNS int IMMUTABLE RETURN 1;\n"
 	for sql, message := range map[string]string{
-		`CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN upper($1)`: "index plans_fold_idx relies on",
+		`CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN upper($1)`: "index public.plans_fold_idx relies on",
 		`CREATE EXTENSION IF NOT EXISTS citext`:                                         "citext is not installed",
 		definition + `CREATE INDEX ON accounts ((accounts.score))`:                      "would evaluate score",
 		definition + `ALTER TABLE plans ADD CHECK (fold(name) <> '')`:                   "would evaluate fold",

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +16,13 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-// countAccessesSQL counts the transaction's row writes and scans of the application's tables, and those that the session has not reported yet.
-const countAccessesSQL = `SELECT coalesce(sum(n_tup_ins + n_tup_upd + n_tup_del), 0)::bigint, coalesce(sum(seq_scan + coalesce(idx_scan, 0)), 0)::bigint
-	FROM pg_catalog.pg_stat_xact_user_tables WHERE pgland.is_user_schema(schemaname)`
+// countScansSQL counts the transaction's scans of the application's tables, and those that the session has not reported yet.
+const countScansSQL = `SELECT coalesce(sum(seq_scan + coalesce(idx_scan, 0)), 0)::bigint FROM pg_stat_xact_user_tables WHERE pgland.is_user_schema(schemaname)`
+
+// listIncompleteColumnsSQL returns the columns of the table $1 that have the comment $2.
+const listIncompleteColumnsSQL = `
+	SELECT attname::text, ARRAY(SELECT contype::text FROM pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey) AND conislocal)
+	FROM pg_attribute WHERE attrelid = $1::oid AND attnum > 0 AND col_description(attrelid, attnum) = $2`
 
 // typeChangeTimeoutSQL ends a change of a column's type that does more than update the catalog, before it has copied a large table.
 const typeChangeTimeoutSQL = `SET LOCAL statement_timeout = '20s'`
@@ -28,6 +33,8 @@ type Rehearser struct {
 	Role   string
 	// ProposalID makes the steps' markers unique.
 	ProposalID string
+	// FileStatements has the statements of all sections. The first step verifies the objects that they name.
+	FileStatements []schemastep.Statement
 
 	// ChangedTables names the tables that Apply has created or altered, or the roots of such partitions, and the tables from which they inherit.
 	ChangedTables []string
@@ -40,6 +47,9 @@ type Rehearser struct {
 
 	initial        []schemastep.Object
 	statementCount int
+	hasStep        bool
+	// blocks is by [schemastep.Statement.TransactionNumber].
+	blocks map[int]*schemastep.Block
 }
 
 // Apply plans and commits statements, and verifies their steps. An error is a *model.Refusal if a statement caused it.
@@ -52,125 +62,237 @@ func (r *Rehearser) Apply(ctx context.Context, statements []schemastep.Statement
 		return nil, err
 	}
 	defer current.Close()
-	for _, statement := range statements {
-		planned, err := r.applyStatement(ctx, current, statement)
-		if err != nil {
-			return nil, translateError(err, statement.Line, "the schema statement")
-		}
+	if r.statementCount == 0 {
+		err = removeOtherBuilds(ctx, current)
+	}
+	for err == nil && len(statements) > 0 {
+		group := statements[:countGroupStatements(statements)]
+		statements = statements[len(group):]
+		var planned []schemastep.Step
+		planned, err = r.applyGroup(ctx, current, group)
+		err = translateError(err, group[0].Line, "the schema statement")
 		steps = append(steps, planned...)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return steps, nil
 }
 
-func (r *Rehearser) applyStatement(ctx context.Context, current *session, statement schemastep.Statement) ([]schemastep.Step, error) {
-	observation, err := r.observeStatement(ctx, current, statement)
+func newBranchBuilder(current *session) builder {
+	return builder{
+		session: current,
+		guardScan: func(ctx context.Context, _ schemastep.Build, scan func(context.Context) error) error {
+			return scan(ctx)
+		},
+		runTransaction: func(ctx context.Context, transaction schemastep.Transaction, _ func(context.Context) error) error {
+			return current.commitGuarded(ctx, transaction.Statements...)
+		},
+	}
+}
+
+// removeOtherBuilds anticipates the cleanups of other migrations' steps, for which a step waits on the primary.
+func removeOtherBuilds(ctx context.Context, current *session) error {
+	objects, err := listBuiltObjects(ctx, current)
+	for _, object := range objects {
+		if err == nil {
+			err = newBranchBuilder(current).dropObject(ctx, object)
+		}
+		// The role cannot alter that table, or the file's own statements get the same refusal.
+		if code := sqlstate.GetCode(err); code == pgerrcode.InsufficientPrivilege || code == pgerrcode.DependentObjectsStillExist || code == sqlstate.Unsupported {
+			err = nil
+		}
+	}
+	return err
+}
+
+// applyGroup executes statements as written and rolls them back. It then commits their steps, and compares the results.
+func (r *Rehearser) applyGroup(ctx context.Context, current *session, statements []schemastep.Statement) ([]schemastep.Step, error) {
+	observations, stepsByStatement, err := r.observeGroup(ctx, current, statements)
 	if err != nil {
 		return nil, err
 	}
-	if r.statementCount == 0 {
-		r.initial = observation.Before
-	}
-	r.statementCount++
-	observation.Initial = r.initial
-	steps, err := schemastep.Plan(statement, observation, fmt.Sprintf("pgland_%s_%d", r.ProposalID, r.statementCount))
+	expected := observations[len(observations)-1].After
+	steps, err := r.arrangeSteps(statements, observations, stepsByStatement)
 	if err != nil {
-		return nil, newStatementRefusal(statement, err)
+		return nil, err
 	}
-	runner := builder{
-		session:   current,
-		guardScan: func(ctx context.Context, scan func(context.Context) error) error { return scan(ctx) },
-		runTransaction: func(ctx context.Context, transaction schemastep.Transaction) error {
-			return current.execute(ctx, slices.Concat([]string{"BEGIN"}, transaction.Statements, []string{"COMMIT"})...)
-		},
-	}
-	for _, step := range steps {
-		err = runner.completeBuilds(ctx, step)
-		if err == nil {
-			err = runner.runTransaction(ctx, step.Commit)
-		}
+	for index := range steps {
+		err = r.applyStep(ctx, current, &steps[index])
 		if err != nil {
-			return nil, translateError(err, step.Line, "the step to "+step.Description)
+			return nil, explainArrangement(translateError(err, steps[index].Line, "the step to "+steps[index].Description), steps)
 		}
 	}
 	actual, err := listObjects(ctx, current)
 	if err != nil {
 		return nil, err
 	}
-	difference := schemastep.FindDifference(observation.After, actual)
+	difference := schemastep.FindDifference(expected, actual)
 	if difference != "" {
-		return nil, newStatementRefusal(statement, errors.New("its online steps give another schema: "+difference))
+		return nil, explainArrangement(newStatementRefusal(statements[0], errors.New("its online steps give another schema: "+difference)), steps)
 	}
-	err = r.trackColumns(ctx, current, statement, observation, actual)
-	if err != nil {
-		return nil, err
-	}
-	// The approval requirements for a table's earlier name apply too.
-	for _, table := range observation.ListRenamedTables() {
-		var name string
-		err = current.GetConnection().QueryRow(ctx, `SELECT pgland.format_table_name($1, $2)`, table.Schema, table.Table).Scan(&name)
+	for index, observation := range observations {
+		err = r.trackTables(ctx, current, observation, actual)
+		if err == nil {
+			err = r.trackColumns(ctx, current, statements[index], observation, observation.SelectAdded(actual))
+		}
 		if err != nil {
 			return nil, err
 		}
-		r.ChangedTables = append(r.ChangedTables, name)
 	}
-	err = current.GetConnection().QueryRow(ctx, `
-		WITH RECURSIVE changed (oid) AS (
-		  SELECT pg_catalog.unnest($1::pg_catalog.oid[]) UNION SELECT inhparent FROM changed JOIN pg_catalog.pg_inherits ON inhrelid = changed.oid)
-		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_catalog.pg_partition_root(oid), oid) FROM changed)
-		  UNION SELECT pg_catalog.unnest($2::pg_catalog.text[]) ORDER BY 1)`, schemastep.ListChangedTables(observation.Before, actual), r.ChangedTables).Scan(&r.ChangedTables)
-	return steps, err
+	return steps, nil
 }
 
-// observeStatement executes statement as written, and rolls it back.
-func (r *Rehearser) observeStatement(ctx context.Context, current *session, statement schemastep.Statement) (observation schemastep.Observation, err error) {
-	sql, tree, err := schemastep.FormatReference(statement)
-	if err == nil {
-		err = current.execute(ctx, statement.Settings...)
+// applyStep records the dependencies of step, and commits it.
+func (r *Rehearser) applyStep(ctx context.Context, current *session, step *schemastep.Step) error {
+	if !r.hasStep && len(r.FileStatements) > 1 {
+		var names []string
+		for _, statement := range r.FileStatements {
+			found, err := schemastep.ListIdentifiers(statement.SQL)
+			if err != nil {
+				return err
+			}
+			names = append(names, found.All...)
+		}
+		step.Dependencies = append(step.Dependencies, schemastep.Dependencies{Names: slices.Compact(slices.Sorted(slices.Values(names)))})
 	}
-	if err == nil {
-		err = refuseVolatileCalls(ctx, current, statement, tree)
+	r.hasStep = true
+	for index := range step.Dependencies {
+		var err error
+		step.Dependencies[index].Objects, err = describeDependencies(ctx, current, step.Dependencies[index])
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = r.checkFunctions(ctx, current, statement, tree)
+	err := newBranchBuilder(current).completeBuilds(ctx, *step)
+	if err != nil {
+		return err
 	}
+	return current.commitGuarded(ctx, step.Commit.Statements...)
+}
+
+// trackTables extends ChangedTables. actual is the schema after the steps of the statement's group.
+func (r *Rehearser) trackTables(ctx context.Context, current *session, observation schemastep.Observation, actual []schemastep.Object) (err error) {
+	// The approval requirements for a table's earlier name apply too.
+	for _, table := range observation.ListRenamedTables() {
+		name, err := queryCatalogValue[string](ctx, current, `SELECT pgland.format_table_name($1, $2)`, table.Schema, table.Table)
+		if err != nil {
+			return err
+		}
+		r.ChangedTables = append(r.ChangedTables, name)
+	}
+	// A table counts even if a later statement of the group reverts its change.
+	oids := slices.Concat(schemastep.ListChangedTables(observation.GroupStart, actual), schemastep.ListChangedTables(observation.Before, observation.After))
+	r.ChangedTables, err = queryCatalogValue[[]string](ctx, current, `
+		WITH RECURSIVE changed (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhparent FROM changed JOIN pg_inherits ON inhrelid = changed.oid)
+		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_partition_root(oid), oid) FROM changed)
+		  UNION SELECT unnest($2::text[]) ORDER BY 1)`, oids, r.ChangedTables)
+	return err
+}
+
+// observeGroup executes statements as written in one transaction, plans each, and rolls back.
+func (r *Rehearser) observeGroup(ctx context.Context, current *session, statements []schemastep.Statement) (
+	observations []schemastep.Observation, stepsByStatement [][]schemastep.Step, err error,
+) {
+	var start []schemastep.Object
+	err = current.execute(ctx, statements[0].Settings...)
 	if err == nil {
-		observation.Before, err = listObjects(ctx, current)
+		start, err = listObjects(ctx, current)
 	}
 	if err != nil {
-		return observation, err
+		return nil, nil, err
+	}
+	if r.statementCount == 0 {
+		r.initial = start
+	}
+	observation := schemastep.Observation{Initial: r.initial, BlockStart: start, GroupStart: start, After: start}
+	if statements[0].IsInBlock {
+		block := r.getBlock(statements[0].TransactionNumber)
+		if block.Start == nil {
+			block.Start = start
+		}
+		observation.BlockStart = block.Start
 	}
 	defer current.Rollback(ctx)
-	var writeCountBefore, writeCountAfter, scanCountBefore, scanCountAfter int64
-	batch := &pgx.Batch{}
-	batch.Queue(`BEGIN`)
-	batch.Queue(`SELECT coalesce(pg_catalog.to_regclass(nullif($1, ''))::pg_catalog.oid, 0), * FROM (`+countAccessesSQL+`) counts`, schemastep.FormatRelation(schemastep.GetRelation(tree))).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&observation.TableOID, &writeCountBefore, &scanCountBefore) })
-	if schemastep.ChangesType(tree) {
-		batch.Queue(typeChangeTimeoutSQL)
+	err = current.execute(ctx, "BEGIN")
+	if err != nil {
+		return nil, nil, err
 	}
-	batch.Queue(sql)
-	batch.Queue(countAccessesSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&writeCountAfter, &scanCountAfter) })
-	err = current.GetConnection().SendBatch(ctx, batch).Close()
-	if schemastep.ChangesType(tree) && sqlstate.GetCode(err) == pgerrcode.QueryCanceled && ctx.Err() == nil {
-		err = newStatementRefusal(statement, errors.New("it would rewrite or scan the table"))
+	for _, statement := range statements {
+		observation.Before = observation.After
+		err = r.observeStatement(ctx, current, &statement, &observation)
+		if err != nil {
+			return nil, nil, translateError(err, statement.Line, "the schema statement")
+		}
+		r.statementCount++
+		steps, err := schemastep.Plan(statement, observation, fmt.Sprintf("pgland_%s_%d", r.ProposalID, r.statementCount))
+		if err != nil {
+			return nil, nil, newStatementRefusal(statement, err)
+		}
+		observations = append(observations, observation)
+		stepsByStatement = append(stepsByStatement, steps)
+	}
+	return observations, stepsByStatement, nil
+}
+
+// observeStatement executes statement, and sets the fields of observation that describe its effect. It first completes statement if that is half applied.
+func (r *Rehearser) observeStatement(ctx context.Context, current *session, statement *schemastep.Statement, observation *schemastep.Observation) error {
+	_, tree, err := schemastep.FormatReference(*statement)
+	if err != nil {
+		return err
+	}
+	tableOIDs, err := current.resolveTables(ctx, schemastep.FormatRelation(schemastep.GetRelation(tree)))
+	if err != nil {
+		return err
+	}
+	observation.TableOID = cmp.Or(tableOIDs...)
+	incomplete, err := queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.IncompleteColumn], listIncompleteColumnsSQL, observation.TableOID, schemastep.IncompleteColumnComment)
+	if err == nil {
+		*statement, err = schemastep.CompleteColumns(*statement, incomplete)
 	}
 	if err != nil {
-		return observation, err
+		return err
+	}
+	sql, tree, err := schemastep.FormatReference(*statement)
+	if err == nil {
+		err = refuseVolatileCalls(ctx, current, *statement, tree)
+	}
+	if err == nil {
+		err = r.checkFunctions(ctx, current, *statement, tree)
+	}
+	if err != nil {
+		return err
+	}
+	scanCountBefore, err := queryCatalogValue[int64](ctx, current, countScansSQL)
+	if err != nil {
+		return err
+	}
+	err = current.runGuarded(ctx, func() error {
+		if schemastep.ChangesType(tree) {
+			return current.execute(ctx, typeChangeTimeoutSQL, sql, `SET LOCAL statement_timeout = 0`)
+		}
+		return current.execute(ctx, sql)
+	})
+	if schemastep.ChangesType(tree) && sqlstate.GetCode(err) == pgerrcode.QueryCanceled && ctx.Err() == nil {
+		err = newStatementRefusal(*statement, errors.New("it would rewrite or scan the table"))
+	}
+	if err != nil {
+		return err
+	}
+	scanCountAfter, err := queryCatalogValue[int64](ctx, current, countScansSQL)
+	if err != nil {
+		return err
 	}
 	observation.HasScanned = scanCountAfter != scanCountBefore
 	observation.After, err = listObjects(ctx, current)
-	if err == nil && writeCountAfter != writeCountBefore {
-		err = newStatementRefusal(statement, errors.New("it writes rows, as through an event trigger, and only the data change may"))
-	}
-	return observation, err
+	return err
 }
 
 // refuseVolatileCalls precedes the execution, which would rewrite the table for such a default. Any function of that name counts.
 func refuseVolatileCalls(ctx context.Context, current *session, statement schemastep.Statement, tree *pg.Node) error {
-	var name *string
-	err := current.GetConnection().QueryRow(ctx, `SELECT min(proname::pg_catalog.text) FROM pg_catalog.pg_proc WHERE proname = ANY ($1::pg_catalog.name[]) AND provolatile = 'v'`,
-		schemastep.ListEvaluatedFunctions(tree)).Scan(&name)
+	name, err := queryCatalogValue[*string](ctx, current, `SELECT min(proname::text) FROM pg_proc WHERE proname = ANY ($1::name[]) AND provolatile = 'v'`,
+		schemastep.ListEvaluatedFunctions(tree))
 	if err != nil || name == nil {
 		return err
 	}
@@ -182,8 +304,7 @@ func refuseVolatileCalls(ctx context.Context, current *session, statement schema
 }
 
 func listObjects(ctx context.Context, current *session) ([]schemastep.Object, error) {
-	rows, _ := current.GetConnection().Query(ctx, schemastep.ObjectsQuery)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[schemastep.Object])
+	return queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.Object], schemastep.ObjectsQuery)
 }
 
 func newStatementRefusal(statement schemastep.Statement, cause error) *model.Refusal {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +18,7 @@ import (
 )
 
 // session has the privileges and settings of the proposal's role. Unlike an execution's, it may change the schema.
+// Whatever can run the application's code is inside [session.runGuarded], or has passed [findUnprovenCode].
 type session struct {
 	*execution.Session
 	// secret authorizes the verdict.
@@ -64,9 +66,15 @@ func (s *session) warmUp(ctx context.Context, table string) error {
 
 // translateError returns a *model.Refusal if err is an error of the SQL for line, unless it is transient.
 func translateError(err error, line int, description string) error {
+	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+		refusal.Line = cmp.Or(refusal.Line, line)
+	}
 	databaseError, isDatabaseError := errors.AsType[*pgconn.PgError](err)
 	if !isDatabaseError || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) {
 		return err
+	}
+	if databaseError.Code == sqlstate.Unsupported {
+		return &model.Refusal{Reason: model.ReasonUnsupported, Line: line, Message: databaseError.Message, Hint: databaseError.Hint}
 	}
 	if strings.HasPrefix(databaseError.Code, "XX") || strings.HasPrefix(databaseError.Code, "PL") { // PostgreSQL's and pgland's own errors.
 		return err

@@ -132,15 +132,42 @@ type readerHistory struct {
 // findRecentStandbyHolder describes a reader like which another could delay commits. With several
 // tables every reader counts, because the replay gate would wait for it.
 func (j *job) findRecentStandbyHolder(ctx context.Context) string {
-	if !j.stager.remoteApply.isCurrent() {
-		return ""
-	}
 	minAge := maxReplayWait
 	if len(j.listLockedTables()) > 1 {
 		minAge = 0
 	}
-	return j.nodes.visitSynchronousStandbys(func(n *node) (string, error) {
-		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, j.listLockedOIDs(), minAge, j.stager.Config.CancelledRoles, 0)
+	return j.stager.findRecentReader(ctx, j.nodes, j.listLockedOIDs(), minAge, j.stager.Config.CancelledRoles)
+}
+
+// WaitForStandbyReaders precedes an exclusive lock on tableOIDs outside a job. It describes the reader for which that
+// lock could still delay a commit after timeout, and returns "" as soon as there is none.
+func (s *Stager) WaitForStandbyReaders(ctx context.Context, tableOIDs []uint32, timeout time.Duration) (reader string, err error) {
+	var position *string
+	err = s.sampleCommits(ctx, &position)
+	if err != nil || !s.remoteApply.isCurrent() {
+		return "", err
+	}
+	nodes := s.listNodes()
+	defer nodes.close()
+	for deadline := time.Now().Add(minReaderFreeDuration + timeout); ; {
+		nodes.surveyNodes(ctx)
+		reader = s.findRecentReader(ctx, nodes, tableOIDs, maxReplayWait, []string{})
+		if reader == "" || time.Now().After(deadline) {
+			return reader, nil
+		}
+		err = clock.Sleep(ctx, maxReplayWait)
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+func (s *Stager) findRecentReader(ctx context.Context, nodes nodeList, tableOIDs []uint32, minAge time.Duration, cancelledRoles []string) string {
+	if !s.remoteApply.isCurrent() {
+		return ""
+	}
+	return nodes.visitSynchronousStandbys(func(n *node) (string, error) {
+		holders, err := queryNode(ctx, &n.nodeSession, pgx.RowTo[string], findLongHolderSQL, tableOIDs, minAge, cancelledRoles, 0)
 		if err != nil {
 			return "", err
 		}

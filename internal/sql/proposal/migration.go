@@ -21,7 +21,7 @@ const (
 	maxSchemaStatements = 200
 
 	migrationAdvice      = "; add the line `-- pgland:migration` to land this statement as a separate schema step, which makes the file not atomic"
-	migrationControlNote = "BEGIN and COMMIT are ignored: each data change is one transaction, and each schema step is another."
+	migrationControlNote = "A transaction block can land as several parts. The rehearsal refuses one whose gaps could lose a customer's write."
 )
 
 // Migration has the parts of a file with a migration directive and at least one schema statement.
@@ -38,6 +38,8 @@ type MigrationSection struct {
 	// It is empty, and ChangeLine is 0, if the section has no data change.
 	ChangeSource string
 	ChangeLine   int
+	// BlockStatements has the data statements that are in a transaction block.
+	BlockStatements []schemastep.DataStatement
 }
 
 // CountSchemaStatements returns the number in all sections.
@@ -70,8 +72,10 @@ type migrationParser struct {
 	directiveLine int
 	removedRanges []textRange
 	changeSplitter
-	anchors  []offsetAnchor
-	settings []string
+	blockTracker
+	anchors     []offsetAnchor
+	settings    []string
+	unusedModes []constraintMode
 	// searchPathLine is that of a statement of the change, other than SET, that mentions search_path, or 0.
 	searchPathLine int
 	// columnsWithoutDefault has those that the statements before the change have added.
@@ -94,6 +98,7 @@ func (p *fileParser) setMigration(found directive, token *syntax.Token) error {
 
 // addChangeStatement adds a statement of a change section. isExecuted is false if it was omitted.
 func (p *fileParser) addChangeStatement(statement fileStatement) (isExecuted bool, err error) {
+	p.trackBlock(statement)
 	isSchemaStep := p.isSchemaStep(statement.node)
 	if isSchemaStep && p.migration.directiveLine > 0 {
 		return true, p.addSchemaStatement(statement)
@@ -174,15 +179,21 @@ func (p *fileParser) trackChangeStatement(statement fileStatement) error {
 		migration.settings = append(migration.settings, sql)
 		return nil
 	}
-	if statement.node.GetConstraintsSetStmt() != nil {
+	if mode := statement.node.GetConstraintsSetStmt(); mode != nil {
+		migration.trackConstraintMode(mode, p.getStatementRange(statement))
 		return nil
 	}
+	migration.unusedModes = nil
 	if len(migration.Sections) == 0 {
 		migration.addSection(0)
 	}
 	section := &migration.Sections[len(migration.Sections)-1]
 	section.ChangeLine = cmp.Or(section.ChangeLine, line)
-	migration.isInChange = migration.isInChange || !p.validator.loadsConstants(statement.node)
+	if !p.validator.loadsConstants(statement.node) {
+		migration.isInChange = true
+		section.BlockStatements = append(section.BlockStatements, p.describeDataStatement(statement.node, line))
+	}
+	migration.trackLoadedTypes(statement.node)
 	if strings.Contains(strings.ToLower(statement.sql), "search_path") {
 		migration.searchPathLine = line
 	}
@@ -212,14 +223,17 @@ func (p *fileParser) addSchemaStatement(statement fileStatement) error {
 		}
 		return err == nil && statement.node.GetCreateFunctionStmt() == nil
 	})
-	if len(migration.Sections) == 0 || migration.isInChange {
+	if len(migration.Sections) == 0 || migration.isInChange || migration.canChangeLoadedValues(statement.node) {
 		migration.addSection(statement.start)
 		migration.earlierTemporaryNames = slices.Clone(p.validator.temporaryNames)
 	}
 	section := &migration.Sections[len(migration.Sections)-1]
-	section.SchemaStatements = append(section.SchemaStatements, schemastep.Statement{SQL: statement.sql, Line: line, Settings: slices.Clone(migration.settings)})
+	section.SchemaStatements = append(section.SchemaStatements, schemastep.Statement{
+		SQL: statement.sql, Line: line, Settings: slices.Clone(migration.settings), TransactionNumber: migration.transactionNumber,
+	})
 	migration.removedRanges = append(migration.removedRanges, p.getStatementRange(statement))
 	migration.trackDefinedNames(statement.node)
+	migration.omitConstraintModes(func(name string) bool { return dropsConstraint(statement.node, name) })
 	p.trackNullableColumns(statement.node.GetAlterTableStmt(), line)
 	if statement.node.GetCreateTrigStmt() != nil && migration.hasChange() {
 		p.addNote(line, "The trigger does not fire for customers' writes between the data change and this step. If it maintains what the change fills, create it before the change.")
@@ -251,6 +265,7 @@ func (p *fileParser) trackNullableColumns(statement *pg.AlterTableStmt, line int
 // finishMigration sets File.Migration. A file without a schema statement is an ordinary proposal.
 func (p *fileParser) finishMigration(script string) error {
 	migration := &p.migration
+	migration.omitConstraintModes(func(string) bool { return true })
 	switch {
 	case migration.CountSchemaStatements() == 0:
 		return nil
@@ -277,6 +292,7 @@ func (p *fileParser) finishMigration(script string) error {
 			p.file.Notes[index].Message = migrationControlNote
 		}
 	}
+	migration.markBlocks()
 	p.file.Migration = &migration.Migration
 	return nil
 }

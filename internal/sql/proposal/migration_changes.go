@@ -25,6 +25,8 @@ type changeSplitter struct {
 	beginRanges     []textRange
 	// definedNames has, for each section, the names that its schema statements give to tables, columns and triggers.
 	definedNames [][]string
+	// loadedTypeNames are those in the data statements of the last section, other than of PostgreSQL's own types for plain values.
+	loadedTypeNames []string
 	// earlierTemporaryNames are the temporary relations of the earlier changes.
 	earlierTemporaryNames []string
 }
@@ -32,12 +34,13 @@ type changeSplitter struct {
 func (m *migrationParser) addSection(start int) {
 	m.Sections = append(m.Sections, MigrationSection{})
 	m.isInChange = false
+	m.loadedTypeNames = nil
 	m.sectionStarts = append(m.sectionStarts, start)
 	m.definedNames = append(m.definedNames, nil)
 }
 
 // loadsConstants reports whether statement creates a temporary table or fills one, and uses no other relation and no function.
-// No schema statement can observe it, so those that follow it can land before it.
+// No schema statement can observe it, so those that follow it can land before it, unless canChangeLoadedValues.
 func (d *definitions) loadsConstants(statement *pg.Node) bool {
 	isLoad := statement.GetCreateStmt() != nil || statement.GetInsertStmt() != nil || statement.GetCopyStmt() != nil
 	return isLoad && !syntax.Contains(statement, func(node any) bool {
@@ -49,6 +52,38 @@ func (d *definitions) loadsConstants(statement *pg.Node) bool {
 		}
 		return false
 	})
+}
+
+// plainTypeNames have values whose meaning no schema statement changes. The parser qualifies the names that are SQL keywords.
+var plainTypeNames = []string{
+	"bigserial", "bool", "bytea", "cidr", "date", "float4", "float8", "inet", "int2", "int4", "int8", "json", "jsonb", "serial", "text", "timestamptz", "uuid",
+}
+
+func (s *changeSplitter) trackLoadedTypes(statement *pg.Node) {
+	syntax.Walk(statement, func(node any) bool {
+		if typeName, isTypeName := node.(*pg.TypeName); isTypeName {
+			schema, name := syntax.SplitName(typeName.Names)
+			if strings.HasPrefix(name, "reg") || schema != "pg_catalog" && !slices.Contains(plainTypeNames, name) {
+				s.loadedTypeNames = append(s.loadedTypeNames, name)
+			}
+		}
+		return true
+	})
+}
+
+// canChangeLoadedValues reports whether the constants that precede a schema statement could denote other values after it.
+func (s *changeSplitter) canChangeLoadedValues(statement *pg.Node) bool {
+	switch node := syntax.Unwrap(statement).(type) {
+	case *pg.IndexStmt, *pg.CommentStmt, *pg.CreateTrigStmt, *pg.GrantStmt:
+		return false
+	case *pg.AlterEnumStmt:
+		return node.OldVal != "" && len(s.loadedTypeNames) > 0
+	case *pg.AlterTableStmt, *pg.CreateStmt:
+		return slices.ContainsFunc(s.loadedTypeNames, func(name string) bool {
+			return name == schemastep.GetRelation(statement).Relname || strings.HasPrefix(name, "reg")
+		})
+	}
+	return len(s.loadedTypeNames) > 0
 }
 
 // trackSharedStatement takes a statement that is no schema step.

@@ -82,6 +82,7 @@ type File struct {
 	CopyTargets []CopyTarget
 	// InnerCommitLine is that of the last omitted COMMIT that precedes a part of the change, or of its DO block. It can be 0.
 	InnerCommitLine int
+	CommittingLoops []CommittingLoop
 	// SavepointLine is that of the last omitted SAVEPOINT. It can be 0.
 	SavepointLine int
 	// ApplicationNameLine is that of an omitted SET application_name, or of its DO block. It can be 0.

@@ -174,6 +174,11 @@ func (p *fileParser) translateText(statement *pg.Node, sql string, offset int) (
 	if index := findProtectedCommit(words, commitIndexes); index >= 0 {
 		p.addError(newError(p.getLine(offset+int(tokens[index].Start)), protectedCommitMessage))
 	}
+	for _, index := range commitIndexes {
+		for _, query := range listLoopQueries(words, isStart, index) {
+			p.addCommittingLoop(CommittingLoop{Line: p.getLine(offset + int(tokens[index].Start)), Words: query})
+		}
+	}
 	if len(utilityOffsets) > 0 && canReadOmittedRowCount(words, isStart) {
 		return insertRowCountResets(text, utilityOffsets), commitLine
 	}

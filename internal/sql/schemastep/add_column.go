@@ -34,10 +34,20 @@ func (p *planner) extractConstraints(command *pg.AlterTableCmd) (extracted []*pg
 	if !isAdded {
 		return nil // IF NOT EXISTS has skipped the constraints too.
 	}
+	extracted = removeScanningConstraints(column)
+	// The later steps would add the constraints to a column that someone has created since the rehearsal.
+	command.MissingOk = command.MissingOk && len(extracted) == 0
+	return extracted
+}
+
+func removeScanningConstraints(column *pg.ColumnDef) (extracted []*pg.Constraint) {
 	names := []*pg.Node{pg.MakeStrNode(column.Colname)}
 	var remaining []*pg.Node
 	for _, node := range column.Constraints {
 		constraint := node.GetConstraint()
+		if len(extracted) == 0 && constraint.Contype >= pg.ConstrType_CONSTR_ATTR_DEFERRABLE {
+			continue // IF NOT EXISTS can have skipped the error for this attribute.
+		}
 		switch constraint.Contype {
 		case pg.ConstrType_CONSTR_CHECK:
 			extracted = append(extracted, constraint)
@@ -59,7 +69,5 @@ func (p *planner) extractConstraints(command *pg.AlterTableCmd) (extracted []*pg
 		}
 	}
 	column.Constraints = remaining
-	// The later steps would add the constraints to a column that someone has created since the rehearsal.
-	command.MissingOk = command.MissingOk && len(extracted) == 0
 	return extracted
 }

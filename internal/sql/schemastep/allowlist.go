@@ -111,3 +111,18 @@ func ListEvaluatedFunctions(statement *pg.Node) (names []string) {
 	})
 	return names
 }
+
+// CanEvaluateCall reports whether s can store the result of a function: as the value of a new column, or as a partition's bound.
+func (s Statement) CanEvaluateCall() bool {
+	tree, _ := parseStatement(s.SQL) // The file's parser has reported an error.
+	evaluated := []any{tree.GetCreateStmt().GetPartbound()}
+	for _, command := range tree.GetAlterTableStmt().GetCmds() {
+		evaluated = append(evaluated, command.GetAlterTableCmd().Def.GetColumnDef().GetConstraints())
+	}
+	return slices.ContainsFunc(evaluated, func(root any) bool {
+		return syntax.Contains(root, func(node any) bool {
+			_, isCall := node.(*pg.FuncCall)
+			return isCall
+		})
+	})
+}

@@ -1,6 +1,7 @@
 package schemastep
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,15 +53,15 @@ func validateCommand(command *pg.AlterTableCmd) error {
 // planAlterTable orders the subcommands as PostgreSQL's passes do: columns, NOT NULL, keys, other constraints, validations.
 func (p *planner) planAlterTable(statement *pg.AlterTableStmt) error {
 	if p.TableOID == 0 {
-		p.addStep("alter table "+p.relation.Relname+", if it exists", nil, Transaction{Statements: []string{p.statement.SQL}, Table: p.table})
+		p.addStep("alter table "+p.relation.Relname+", if it exists", effect{}, nil, Transaction{})
 		return nil
 	}
 	if slices.ContainsFunc(statement.Cmds, isTypeChange) {
-		return p.planTypeChange()
+		return p.planTypeChange(statement)
 	}
 	var catalogCommands []*pg.AlterTableCmd
 	var inlineConstraints, tableConstraints []*pg.Constraint
-	var validatedNames []string
+	var validatedNames, incompleteColumns []string
 	notNullColumns := p.listNewNotNullColumns()
 	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
@@ -77,11 +78,24 @@ func (p *planner) planAlterTable(statement *pg.AlterTableStmt) error {
 			}
 		case pg.AlterTableType_AT_AddColumn:
 			column := command.Def.GetColumnDef()
-			inlineConstraints = append(inlineConstraints, p.extractConstraints(command)...)
+			isConditional := command.MissingOk
+			extracted := p.extractConstraints(command)
+			inlineConstraints = append(inlineConstraints, extracted...)
+			if isConditional && len(extracted) > 0 {
+				incompleteColumns = append(incompleteColumns, column.Colname)
+			}
 			notNullColumns = slices.DeleteFunc(notNullColumns, func(name string) bool { return name == column.Colname && hasNotNull(column) })
 		default:
 		}
 		catalogCommands = append(catalogCommands, command)
+	}
+	// A build on a new column cannot precede it, and a removal must not precede the build.
+	isAddition := func(command *pg.AlterTableCmd) bool {
+		return p.classifyCommands([]*pg.AlterTableCmd{command}).kind == effectAddition
+	}
+	if p.classifyCommands(catalogCommands).removesRule && len(inlineConstraints)+len(tableConstraints)+len(notNullColumns) > 0 {
+		p.planCatalogCommands(statement, slices.DeleteFunc(slices.Clone(catalogCommands), func(command *pg.AlterTableCmd) bool { return !isAddition(command) }))
+		catalogCommands = slices.DeleteFunc(catalogCommands, isAddition)
 	}
 	p.planCatalogCommands(statement, catalogCommands)
 	for _, column := range notNullColumns {
@@ -91,6 +105,7 @@ func (p *planner) planAlterTable(statement *pg.AlterTableStmt) error {
 	for _, name := range validatedNames {
 		p.planValidation(name)
 	}
+	p.markIncompleteColumns(incompleteColumns)
 	return err
 }
 
@@ -104,11 +119,15 @@ func isTypeChange(command *pg.Node) bool {
 }
 
 // planTypeChange accepts a statement that has changed only the catalog, such as one that widens a varchar.
-func (p *planner) planTypeChange() error {
+func (p *planner) planTypeChange(statement *pg.AlterTableStmt) error {
 	if p.HasScanned {
 		return fmt.Errorf("it would block the customers of %s while it verifies a constraint or rebuilds an index", p.relation.Relname)
 	}
-	p.addStep("change a column's type in "+p.relation.Relname, nil, Transaction{Statements: []string{p.statement.SQL}, Table: p.table})
+	var commands []*pg.AlterTableCmd
+	for _, node := range statement.Cmds {
+		commands = append(commands, node.GetAlterTableCmd())
+	}
+	p.addStep("change a column's type in "+p.relation.Relname, p.classifyCommands(commands), nil, Transaction{Statements: []string{p.statement.SQL}, Table: p.table})
 	return nil
 }
 
@@ -120,7 +139,7 @@ func (p *planner) planCatalogCommands(statement *pg.AlterTableStmt, commands []*
 	if len(commands) == 1 && commands[0].Subtype == pg.AlterTableType_AT_AddColumn {
 		description = fmt.Sprintf("add column %s.%s", statement.Relation.Relname, commands[0].Def.GetColumnDef().Colname)
 	}
-	p.addStep(description, nil, Transaction{Statements: []string{p.formatCommands(p.relation, commands...)}, Table: p.table})
+	p.addStep(description, p.classifyCommands(commands), nil, Transaction{Statements: []string{p.formatCommands(p.relation, commands...)}, Table: p.table})
 }
 
 func (p *planner) planConstraints(constraints []*pg.Constraint) error {
@@ -135,9 +154,9 @@ func (p *planner) planConstraints(constraints []*pg.Constraint) error {
 			switch isKey := object.Kind == kindUnique || object.Kind == kindPrimaryKey; {
 			case isKey != isKeyPass:
 			case constraint.SkipValidation || constraint.Indexname != "":
-				p.addStep(describeConstraint(object), nil, p.newConstraintTransaction(p.relation, constraint))
+				p.addStep(describeConstraint(object), p.classifyUnscanned(object), nil, p.newConstraintTransaction(p.relation, constraint))
 			case isKey:
-				p.planKey(constraint, object)
+				err = cmp.Or(err, p.planKey(constraint, object))
 			case object.Kind == kindCheck:
 				p.planCheck(constraint, object)
 			default:
@@ -145,7 +164,7 @@ func (p *planner) planConstraints(constraints []*pg.Constraint) error {
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // matchConstraints returns the object that each of constraints has become. PostgreSQL creates those of one kind in their order.
@@ -180,12 +199,15 @@ func (p *planner) formatCommands(relation *pg.RangeVar, commands ...*pg.AlterTab
 
 // newConstraintTransaction adds constraint to relation.
 func (p *planner) newConstraintTransaction(relation *pg.RangeVar, constraint *pg.Constraint) Transaction {
-	command := &pg.AlterTableCmd{
-		Subtype: pg.AlterTableType_AT_AddConstraint, Behavior: pg.DropBehavior_DROP_RESTRICT, Def: &pg.Node{Node: &pg.Node_Constraint{Constraint: constraint}},
-	}
 	return Transaction{
-		Statements: []string{p.formatCommands(relation, command)}, Table: FormatRelation(relation),
+		Statements: []string{p.formatCommands(relation, newConstraintCommand(constraint))}, Table: FormatRelation(relation),
 		ReferencedTables: listReferencedTables(constraint), ReferenceLockMode: lockShareRowExclusive,
+	}
+}
+
+func newConstraintCommand(constraint *pg.Constraint) *pg.AlterTableCmd {
+	return &pg.AlterTableCmd{
+		Subtype: pg.AlterTableType_AT_AddConstraint, Behavior: pg.DropBehavior_DROP_RESTRICT, Def: &pg.Node{Node: &pg.Node_Constraint{Constraint: constraint}},
 	}
 }
 

@@ -107,5 +107,5 @@ func (p *planner) planDefinition(tree *pg.Node) {
 	case *pg.CommentStmt:
 		description = "set a comment"
 	}
-	p.addStep(description, nil, commit)
+	p.addStep(description, p.classifyDefinition(tree), nil, commit)
 }

@@ -44,7 +44,8 @@ func validateDropBehavior(behavior pg.DropBehavior) error {
 	return nil
 }
 
-func (p *planner) planDrop(statement *pg.DropStmt) {
+func (p *planner) planDrop(tree *pg.Node) {
+	statement := tree.GetDropStmt()
 	if statement.RemoveType == pg.ObjectType_OBJECT_TABLE {
 		return // The table did not exist. One that someone creates before the landing stays.
 	}
@@ -56,11 +57,22 @@ func (p *planner) planDrop(statement *pg.DropStmt) {
 	statement.Concurrent = false // Only the catalog changes before the locks are released.
 	commit := Transaction{Statements: []string{p.format(&pg.Node{Node: &pg.Node_DropStmt{DropStmt: statement}})}}
 	after := indexObjects(p.After)
+	if len(p.After) == len(p.Before) && statement.RemoveType != pg.ObjectType_OBJECT_TYPE {
+		commit.Statements = nil // No lock keeps an absent object absent.
+	}
 	for _, object := range p.Before {
 		_, isPresent := after[object.getKey()]
 		if !isPresent && object.ParentOID == 0 && (object.Kind == kindIndex || object.Kind == kindTrigger) {
 			commit.Table = object.formatTable()
 		}
 	}
-	p.addStep("drop "+droppedKinds[statement.RemoveType]+" "+strings.Join(names, ", "), nil, commit)
+	p.addStep("drop "+droppedKinds[statement.RemoveType]+" "+strings.Join(names, ", "), p.classifyDefinition(tree), nil, commit)
+}
+
+// CanFreeName reports whether s drops or renames an object.
+func (s Statement) CanFreeName() bool {
+	tree, _ := parseStatement(s.SQL) // The file's parser has reported an error.
+	return tree.GetDropStmt() != nil || tree.GetRenameStmt() != nil || slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool {
+		return command.GetAlterTableCmd().Subtype == pg.AlterTableType_AT_DropConstraint
+	})
 }

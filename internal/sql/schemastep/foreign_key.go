@@ -2,7 +2,6 @@ package schemastep
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 )
 
 // planForeignKey adds the constraint as NOT VALID, and validates it. PostgreSQL 17 cannot do that on a
@@ -10,17 +9,18 @@ import (
 func (p *planner) planForeignKey(constraint *pg.Constraint, object Object) {
 	var builds []Build
 	var unmarks []string
-	for _, leaf := range p.listLeaves(object) {
-		leafConstraint := proto.CloneOf(constraint)
-		leafConstraint.Conname = leaf.Name
-		builds = append(builds, p.newConstraintBuild(leaf.toRelation(), leafConstraint, p.newMarker()))
-		unmarks = append(unmarks, formatConstraintComment(leaf.formatTable(), leaf.Name, "NULL"))
-	}
 	var commit Transaction
+	for _, leaf := range p.listLeaves(object) {
+		marker := p.newMarker()
+		built, unmark := p.nameBuiltConstraint(constraint, leaf, leaf.formatTable(), marker)
+		builds = append(builds, p.newConstraintBuild(leaf.toRelation(), built, marker))
+		unmarks = append(unmarks, unmark.Statements...)
+		commit.Table = unmark.Table
+	}
 	if object.IsPartitioned {
 		commit = p.newConstraintTransaction(p.relation, constraint)
 		commit.ReferenceLockMode = lockAccessExclusive // Attaching drops triggers of the referenced table.
 	}
 	commit.Statements = append(unmarks, commit.Statements...)
-	p.addStep(describeConstraint(object), builds, commit)
+	p.addStep(describeConstraint(object), p.classifyRule(object), builds, commit)
 }

@@ -1,22 +1,23 @@
 package schemastep
 
 import (
-	"cmp"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // planKey builds the index of a unique or primary key concurrently, and adds the constraint with USING INDEX.
 // The constraint of a partitioned table then attaches those of its partitions.
-func (p *planner) planKey(constraint *pg.Constraint, object Object) {
+func (p *planner) planKey(constraint *pg.Constraint, object Object) error {
 	after := indexObjects(p.After)
 	var builds []Build
 	commit := Transaction{Table: p.table}
 	for _, leaf := range p.listLeaves(object) {
-		definition, err := parseStatement(after[objectKey{kindIndex, leaf.Schema, leaf.Table, leaf.Name}].Definition)
+		index := after[objectKey{kindIndex, leaf.Schema, leaf.Table, leaf.Name}]
+		definition, err := parseStatement(index.Definition)
+		if err == nil {
+			err = p.checkUniqueBuild(index, constraint)
+		}
 		if err != nil {
-			p.formatError = cmp.Or(p.formatError, err)
-			return
+			return err
 		}
 		definition.GetIndexStmt().TableSpace = constraint.Indexspace
 		build := p.newIndexBuild(definition.GetIndexStmt(), leaf)
@@ -28,5 +29,9 @@ func (p *planner) planKey(constraint *pg.Constraint, object Object) {
 	if object.IsPartitioned {
 		commit.Statements = append(commit.Statements, p.newConstraintTransaction(p.relation, constraint).Statements...)
 	}
-	p.addStep(describeConstraint(object), builds, commit)
+	// The name of a key is that of its index too.
+	observed := p.classifyRule(object)
+	observed.reusesName = observed.reusesName || p.classifyRule(after[objectKey{kindIndex, object.Schema, object.Table, object.Name}]).reusesName
+	p.addStep(describeConstraint(object), observed, builds, commit)
+	return nil
 }

@@ -24,9 +24,9 @@ func (p *planner) planNotNull(column string) {
 	marker := p.newMarker()
 	build := p.newCheckBuild(&pg.Constraint{
 		Contype: pg.ConstrType_CONSTR_CHECK, Conname: marker, IsNoInherit: !p.relation.Inh,
-		RawExpr: syntax.ParseExpression(syntax.QuoteIdentifier(column) + " IS NOT NULL"),
+		RawExpr: syntax.ParseExpression(syntax.QuoteIdentifier(column) + " IS DISTINCT FROM NULL"), // IS NOT NULL tests the fields of a composite value.
 	}, marker)
 	command := &pg.AlterTableCmd{Subtype: pg.AlterTableType_AT_SetNotNull, Name: column, Behavior: pg.DropBehavior_DROP_RESTRICT}
-	commit := Transaction{Statements: append([]string{p.formatCommands(p.relation, command)}, build.Drop.Statements...), Table: p.table}
-	p.addStep(fmt.Sprintf("set %s.%s NOT NULL", p.relation.Relname, column), []Build{build}, commit)
+	commit := Transaction{Statements: []string{p.formatCommands(p.relation, command), formatAlterTable(p.table, "DROP CONSTRAINT", marker)}, Table: p.table}
+	p.addStep(fmt.Sprintf("set %s.%s NOT NULL", p.relation.Relname, column), p.classifyRule(Object{Kind: kindColumn, IsNotNull: true}), []Build{build}, commit)
 }

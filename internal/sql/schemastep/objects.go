@@ -11,7 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// ObjectKind is "relation", "column", "index", "trigger", "type" or a value of pg_constraint.contype.
+// ObjectKind is "relation", "column", "index", "trigger", "type", "function" or a value of pg_constraint.contype.
 type ObjectKind string
 
 const (
@@ -19,6 +19,8 @@ const (
 	kindColumn     ObjectKind = "column"
 	kindIndex      ObjectKind = "index"
 	kindTrigger    ObjectKind = "trigger"
+	kindType       ObjectKind = "type"
+	kindFunction   ObjectKind = "function"
 	kindCheck      ObjectKind = "c"
 	kindForeignKey ObjectKind = "f"
 	kindUnique     ObjectKind = "u"
@@ -50,7 +52,7 @@ type Object struct {
 	MissingValue string
 }
 
-// ObjectsQuery describes the application's schema.
+// ObjectsQuery describes the application's schema. Its search_path must have only pg_catalog.
 const ObjectsQuery = `
 	WITH schemas AS MATERIALIZED (SELECT oid, nspname FROM pg_catalog.pg_namespace WHERE pgland.is_user_schema(nspname)),
 	relations AS MATERIALIZED (
@@ -82,7 +84,11 @@ const ObjectsQuery = `
 	UNION ALL
 	SELECT 'type', t.oid, 0, t.oid, nspname, typname, typname, false, 0, false,
 	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', ''
-	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype = 'e' OR typacl IS NOT NULL`
+	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype IN ('e', 'd') OR typacl IS NOT NULL
+	UNION ALL
+	SELECT 'function', p.oid, 0, p.oid, nspname, proname, p.oid::regprocedure::text, false, 0, false, hashtextextended(pg_get_functiondef(p.oid), 0)::text, '', '', ''
+	FROM pg_catalog.pg_proc p JOIN schemas n ON n.oid = pronamespace
+	WHERE prokind <> 'a' AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`
 
 // objectKey identifies an object in two executions, which assign different OIDs.
 type objectKey struct {
@@ -136,6 +142,8 @@ func (o Object) formatState() string {
 type Observation struct {
 	// Initial precedes the file, Before the statement, and After follows it.
 	Initial, Before, After []Object
+	// BlockStart precedes the statement's transaction block. GroupStart precedes the first statement whose steps can be combined with its own.
+	BlockStart, GroupStart []Object
 	// TableOID is the table that [GetRelation] names, or 0.
 	TableOID uint32
 	// HasScanned is true if the statement has read a table of the application.
@@ -160,6 +168,12 @@ func (o Observation) listAdded() (added []Object) {
 	}
 	slices.SortStableFunc(added, func(left, right Object) int { return cmp.Compare(left.OID, right.OID) })
 	return added
+}
+
+// SelectAdded returns those of objects that have the name of one which the statement has created.
+func (o Observation) SelectAdded(objects []Object) []Object {
+	added := indexObjects(o.listAdded())
+	return slices.DeleteFunc(slices.Clone(objects), func(object Object) bool { return added[object.getKey()].Kind == "" })
 }
 
 // ListUnrepeatableColumns returns the columns of actual whose existing rows got another value than in expected, as from DEFAULT now().

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -43,13 +44,48 @@ func Plan(statement Statement, observation Observation, markerPrefix string) ([]
 	case *pg.AlterTableStmt:
 		err = p.planAlterTable(node)
 	case *pg.IndexStmt:
-		p.planCreateIndex(node)
+		err = p.planCreateIndex(node)
 	case *pg.DropStmt:
-		p.planDrop(node)
+		p.planDrop(tree)
 	default:
 		p.planDefinition(tree)
 	}
+	for index := range p.steps {
+		step := &p.steps[index]
+		found, scanError := ListIdentifiers(strings.Join(append(step.ListStatements(), statement.SQL), ";\n"))
+		err = cmp.Or(err, scanError)
+		step.Dependencies = []Dependencies{{Names: found.All, CompleteNames: p.listCompleteNames(tree, *step)}}
+	}
 	return p.steps, cmp.Or(err, p.formatError)
+}
+
+// listCompleteNames returns [Dependencies.CompleteNames] for a step of tree.
+func (p *planner) listCompleteNames(tree *pg.Node, step Step) (names []string) {
+	// The index or key of a partitioned table scans each partition that has none to attach.
+	attachesPartitions := slices.ContainsFunc(p.listAdded(), func(object Object) bool {
+		return object.IsPartitioned && object.TableOID == p.TableOID && (object.Kind == kindIndex || object.Kind == kindForeignKey)
+	})
+	if attachesPartitions && step.Commit.Table != "" || ChangesType(tree) {
+		names = append(names, p.relation.Relname)
+	}
+	if function := tree.GetCreateFunctionStmt(); function != nil {
+		_, name := syntax.SplitName(function.Funcname)
+		names = append(names, name)
+	}
+	copiesColumns := syntax.Contains(tree, func(node any) bool {
+		switch node.(type) {
+		case *pg.TableLikeClause, *pg.A_Star:
+			return true
+		}
+		return false
+	})
+	syntax.Walk(tree, func(node any) bool {
+		if relation, isRelation := node.(*pg.RangeVar); isRelation && copiesColumns {
+			names = append(names, relation.Relname)
+		}
+		return true
+	})
+	return names
 }
 
 // FormatReference returns statement in a form that can run in a transaction block, and has the same result.
@@ -77,19 +113,13 @@ func parseStatement(sql string) (*pg.Node, error) {
 	return statements[0].Node, nil
 }
 
-func (p *planner) addStep(description string, builds []Build, commit Transaction) {
-	p.steps = append(p.steps, Step{Line: p.statement.Line, Description: description, Settings: p.statement.Settings, Builds: builds, Commit: commit})
+func (p *planner) addStep(description string, observed effect, builds []Build, commit Transaction) {
+	p.steps = append(p.steps, Step{Line: p.statement.Line, Description: description, Settings: p.statement.Settings, Builds: builds, Commit: commit, effect: observed})
 }
 
 func (p *planner) newMarker() string {
 	p.markerCount++
 	return fmt.Sprintf("%s_%d", p.markerPrefix, p.markerCount)
-}
-
-func (p *planner) format(statement *pg.Node) string {
-	sql, err := syntax.FormatStatement(statement)
-	p.formatError = cmp.Or(p.formatError, err)
-	return sql
 }
 
 // FormatRelation returns the quoted name of relation, or "" if that is nil.

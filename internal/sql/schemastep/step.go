@@ -2,6 +2,7 @@ package schemastep
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -12,16 +13,35 @@ type Statement struct {
 	Line int
 	// Settings has the SET statements that precede it in the file.
 	Settings []string
+	// TransactionNumber increases at each BEGIN and COMMIT. IsInBlock is true if the statements with that number are one transaction.
+	TransactionNumber int
+	IsInBlock         bool
+
+	// completedColumns are those of [CompleteColumns].
+	completedColumns []string
 }
 
 // Step is a schema change that either commits with its verdict or leaves nothing. Its JSON form is stored.
 type Step struct {
-	Line        int      `json:"line"`
+	Line int `json:"line"`
+	// LastLine is 0 unless the step combines several.
+	LastLine    int      `json:"last_line,omitempty"`
 	Description string   `json:"description"`
 	Settings    []string `json:"settings,omitempty"`
 	Builds      []Build  `json:"builds,omitempty"`
 	// Commit follows the builds, in the transaction of the verdict.
 	Commit Transaction `json:"commit"`
+	// Dependencies must be unchanged when the step runs.
+	Dependencies []Dependencies `json:"dependencies,omitempty"`
+
+	effect effect
+}
+
+// Dependencies has the arguments of pgland.describe_step_dependencies, and its result in the rehearsal.
+type Dependencies struct {
+	Names         []string `json:"names"`
+	CompleteNames []string `json:"complete_names,omitempty"`
+	Objects       []string `json:"objects"`
 }
 
 // LockMode is a mode of LOCK TABLE.
@@ -61,14 +81,69 @@ type Build struct {
 	Table  string `json:"table"`
 	Name   string `json:"name"`
 	Marker string `json:"marker,omitempty"`
-	// Probe, unless it is empty, is a query that returns a row if Scan would fail.
-	Probe string `json:"probe,omitempty"`
+	// Violation, unless it is nil, finds the rows for which Scan would fail.
+	Violation *Violation `json:"violation,omitempty"`
 	// Add precedes Scan. It is empty for an index.
 	Add Transaction `json:"add"`
 	// Scan runs outside a transaction block.
 	Scan string `json:"scan"`
-	// Drop is the cleanup. That of an index is one statement, which runs outside a transaction block.
-	Drop Transaction `json:"drop"`
+	// IndexExpressions has the SQL of an index's expressions and of its predicate.
+	IndexExpressions []string `json:"index_expressions,omitempty"`
+}
+
+// Violation is the negation of a check constraint.
+type Violation struct {
+	// Alias is the quoted name by which Condition can refer to the table.
+	Alias            string `json:"alias"`
+	IncludesChildren bool   `json:"includes_children"`
+	Condition        string `json:"condition"`
+}
+
+// FormatClauses returns the FROM and WHERE clauses of a query on source, which is a quoted name.
+func (v Violation) FormatClauses(source string) string {
+	if !v.IncludesChildren {
+		source = "ONLY " + source
+	}
+	return fmt.Sprintf("FROM %s AS %s WHERE (%s) IS FALSE", source, v.Alias, v.Condition)
+}
+
+// ListEvaluatedSQL returns SQL that has the name of everything that the scans of b evaluate or query.
+func (b Build) ListEvaluatedSQL() []string {
+	if b.Kind == BuildIndex {
+		return b.IndexExpressions
+	}
+	return append([]string{b.Scan}, b.Add.Statements...)
+}
+
+// HasMarker reports whether one of the step's builds has marker.
+func (s Step) HasMarker(marker string) bool {
+	return slices.ContainsFunc(s.Builds, func(build Build) bool { return build.Marker == marker })
+}
+
+// ListTables returns the quoted names of the tables that the step locks.
+func (s Step) ListTables() []string {
+	tables := s.Commit.ListTables()
+	for _, build := range s.Builds {
+		tables = append(append(tables, build.Table), build.Add.ListTables()...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(tables)))
+}
+
+// ListTables returns Table, unless that is empty, and ReferencedTables.
+func (t Transaction) ListTables() []string {
+	if t.Table == "" {
+		return slices.Clone(t.ReferencedTables)
+	}
+	return append([]string{t.Table}, t.ReferencedTables...)
+}
+
+// NewConstraintDrop drops the constraint name of table. referencedTable is nil except for a foreign key.
+func NewConstraintDrop(table, name string, referencedTable *string) Transaction {
+	drop := Transaction{Statements: []string{formatAlterTable(table, "DROP CONSTRAINT", name)}, Table: table, ReferenceLockMode: lockAccessExclusive}
+	if referencedTable != nil {
+		drop.ReferencedTables = []string{*referencedTable}
+	}
+	return drop
 }
 
 // ListStatements returns the SQL of a step that succeeds, in its order.

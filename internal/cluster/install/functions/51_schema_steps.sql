@@ -12,6 +12,8 @@ BEGIN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
   PERFORM pgland.get_schema_version(), set_config('backtrace_functions', pgland.format_schema_session_mark(secret), false);
+  -- end_schema_guard counts calls. A waiter's deadlock check cancels an autovacuum, and makes the step lose a deadlock.
+  PERFORM set_config('track_functions', 'all', false), set_config('deadlock_timeout', '500ms', false);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland.require_schema_secret(secret text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -36,3 +36,27 @@ func TestTriggerOfCopySeesNoDataInCurrentQuery(t *testing.T) {
 		CREATE TRIGGER reject_data AFTER INSERT ON public.contacts FOR EACH ROW EXECUTE FUNCTION public.reject_data()`)
 	require.Nil(t, f.land(t, f.rehearse(t, "COPY public.contacts FROM STDIN;\nann@example.com\n\\.\n")).Verdict.Refusal)
 }
+
+func TestCommitInALoopOverAVolatileQueryIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `
+		CREATE TABLE public.credits (id int PRIMARY KEY);
+		CREATE FUNCTION public.count_credits() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM public.credits); END';
+		CREATE FUNCTION public.count_stable() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM public.credits); END';
+		CREATE VIEW public.pending AS SELECT id FROM generate_series(1, 200) id WHERE public.count_credits() < 20`)
+	const (
+		refusal = "-- refused: volatile function count_credits\n"
+		body    = " LOOP FOR step IN 1..1 LOOP NULL; END LOOP; INSERT INTO public.credits VALUES (r.id); COMMIT; END LOOP; END $$;\n"
+	)
+	for _, script := range []string{
+		refusal + "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM generate_series(1, 200) id WHERE public.count_credits() < 20" + body,
+		refusal + "DO $$ DECLARE r record; BEGIN <<outer_loop>> FOR r IN SELECT id FROM public.pending" + body,
+		refusal + "DO $$ DECLARE c CURSOR FOR SELECT id FROM public.pending; BEGIN FOR r IN c" + body,
+		refusal + "DO $$ DECLARE r record; BEGIN FOR r IN EXECUTE 'SELECT id FROM public.pending'" + body,
+	} {
+		f.compareWithPsql(t, script)
+	}
+	id := f.rehearse(t, "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM generate_series(1, 200) id WHERE public.count_stable() < 20 LOOP "+
+		"INSERT INTO public.credits VALUES (r.id); PERFORM public.count_credits(); COMMIT; END LOOP; END $$;")
+	require.Nil(t, f.land(t, id).Verdict.Refusal)
+}

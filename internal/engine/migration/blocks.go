@@ -1,0 +1,99 @@
+package migration
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"github.com/pgland/pgland/internal/sql/schemastep"
+	"github.com/pgland/pgland/model"
+)
+
+const divisionHint = "Write COMMIT between them to accept that gap, with a BEGIN after it if the file has a later COMMIT. Or reorder them: " +
+	"new objects first, then triggers and defaults, then the backfill of the new columns, and then constraints and indexes."
+
+func (r *Rehearser) getBlock(transactionNumber int) *schemastep.Block {
+	if r.blocks == nil {
+		r.blocks = map[int]*schemastep.Block{}
+	}
+	if r.blocks[transactionNumber] == nil {
+		r.blocks[transactionNumber] = &schemastep.Block{}
+	}
+	return r.blocks[transactionNumber]
+}
+
+// CheckChange takes the [proposal.MigrationSection.BlockStatements] that follow Apply. It returns a
+// *model.Refusal if they cannot be another part than an earlier statement of their block.
+func (r *Rehearser) CheckChange(statements []schemastep.DataStatement) error {
+	for len(statements) > 0 {
+		number := statements[0].TransactionNumber
+		count := slices.IndexFunc(statements, func(statement schemastep.DataStatement) bool { return statement.TransactionNumber != number })
+		if count < 0 {
+			count = len(statements)
+		}
+		err := r.getBlock(number).AddChange(statements[:count])
+		if err != nil {
+			return translateDivision(err)
+		}
+		statements = statements[count:]
+	}
+	return nil
+}
+
+// countGroupStatements returns the number of leading statements whose steps may have to commit together. Outside
+// a block, those are the statements that free a name, and the next one, which can reuse it.
+func countGroupStatements(statements []schemastep.Statement) (count int) {
+	first := statements[0]
+	for count = 1; count < len(statements); count++ {
+		next := statements[count]
+		if next.TransactionNumber != first.TransactionNumber || len(next.Settings) != len(first.Settings) || !first.IsInBlock && !statements[count-1].CanFreeName() {
+			break
+		}
+	}
+	return count
+}
+
+// arrangeSteps returns the steps of a group in the order in which they land.
+func (r *Rehearser) arrangeSteps(statements []schemastep.Statement, observations []schemastep.Observation, stepsByStatement [][]schemastep.Step) (steps []schemastep.Step, err error) {
+	all := slices.Concat(stepsByStatement...)
+	after := observations[len(observations)-1].After
+	switch {
+	case statements[0].IsInBlock:
+		steps, err = r.getBlock(statements[0].TransactionNumber).Arrange(all, after)
+	case schemastep.ReusesName(all):
+		steps, err = (&schemastep.Block{Start: observations[0].Before}).Arrange(all, after)
+	default:
+		for index, observation := range observations {
+			arranged, arrangeError := (&schemastep.Block{Start: observation.Before}).Arrange(stepsByStatement[index], observation.After)
+			steps = append(steps, arranged...)
+			err = errors.Join(err, arrangeError)
+		}
+	}
+	return steps, translateDivision(err)
+}
+
+func translateDivision(err error) error {
+	division, isDivision := errors.AsType[*schemastep.DivisionError](err)
+	if !isDivision {
+		return err
+	}
+	refusal := &model.Refusal{Reason: model.ReasonUnsupported, Line: division.LaterLine, Message: division.Error(), Hint: divisionHint}
+	if division.EarlierLine == division.LaterLine {
+		refusal.Hint = "Write separate statements, with COMMIT between them, to accept that gap."
+	}
+	return refusal
+}
+
+// explainArrangement takes an error of steps, whose statements have succeeded as written. If it can result from
+// running a build before the statements that precede it, it returns the refusal to divide them.
+func explainArrangement(err error, steps []schemastep.Step) error {
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	index := slices.IndexFunc(steps, func(step schemastep.Step) bool { return step.LastLine > 0 })
+	if !isRefusal || index < 0 || pgerrcode.IsIntegrityConstraintViolation(refusal.SQLState) {
+		return err
+	}
+	return translateDivision(&schemastep.DivisionError{
+		EarlierLine: steps[index].Line, LaterLine: steps[index].LastLine, Cause: "they cannot share a fence, because " + refusal.Message,
+	})
+}

@@ -1,0 +1,148 @@
+package migration_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	triggerSchemaSQL = `
+		CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER keep_row BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row();
+		CREATE VIEW plan_names AS SELECT name FROM plans;
+		ALTER TABLE ledger ADD CONSTRAINT known_account FOREIGN KEY (account_id) REFERENCES accounts, ADD CONSTRAINT paid CHECK (amount > 0);
+		CREATE UNIQUE INDEX one_event ON events (id);`
+	newTriggerSQL = "CREATE TRIGGER fill_row BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row();"
+)
+
+func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
+	t.Parallel()
+	// The first statement is on line 3.
+	for name, test := range map[string]struct {
+		sql                    string
+		earlierLine, laterLine int
+	}{
+		"copy and rename":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nALTER TABLE events RENAME TO old_events;\nALTER TABLE copy RENAME TO events;", 4, 5},
+		"backfill and trigger": {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = balance * 100;\n" + newTriggerSQL, 4, 5},
+		"backfill and default": {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = 0;\nALTER TABLE accounts ALTER cents SET DEFAULT 0;", 4, 5},
+		"trigger and copy":     {"CREATE TABLE copy (id int);\n" + newTriggerSQL + "\nINSERT INTO copy SELECT id FROM accounts;", 4, 5},
+		"suspended trigger":    {"DROP TRIGGER keep_row ON accounts;\nUPDATE accounts SET balance = 0;\n" + newTriggerSQL, 3, 4},
+		"suspended constraint": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nUPDATE accounts SET kind = 'c';\nALTER TABLE accounts ADD CHECK (kind = 'c');", 3, 4},
+		"copy and delete":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
+		"rename and scale":     {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
+		"unvalidated check":    {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
+		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CHECK (class <> '');", 3, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runPsqlOnBoth(triggerSchemaSQL)
+			refusal := requireRefusal(t, f.rehearseMigration("BEGIN;\n"+test.sql+"\nCOMMIT;"), model.ReasonUnsupported)
+			require.Contains(t, refusal.Message, fmt.Sprintf("lines %d and %d", test.earlierLine, test.laterLine))
+			require.Contains(t, refusal.Hint, "COMMIT")
+		})
+	}
+}
+
+func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(triggerSchemaSQL)
+	reference := installtest.NewDatabase(t, schemaSQL)
+	runPsql(t, reference, triggerSchemaSQL)
+	const replacedTriggerSQL = "DROP TRIGGER IF EXISTS keep_row ON accounts; CREATE TRIGGER keep_row BEFORE UPDATE OF kind ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row();"
+	for _, test := range []struct {
+		sql       string
+		stepCount int
+	}{
+		{"BEGIN;" + replacedTriggerSQL + "COMMIT;", 1},
+		{replacedTriggerSQL, 1},
+		{"ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CONSTRAINT known_kind CHECK (kind <> '');", 1},
+		{"ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD note text, ADD CONSTRAINT known_kind CHECK (kind <> note);", 2},
+		{"ALTER TABLE ledger DROP CONSTRAINT paid; ALTER TABLE ledger ADD CONSTRAINT paid CHECK (amount >= 0);", 1},
+		{`BEGIN; ALTER TABLE ledger DROP CONSTRAINT known_account; ALTER TABLE plans ADD price int; CREATE INDEX ON plans (price);
+		  ALTER TABLE ledger ADD CONSTRAINT known_account FOREIGN KEY (account_id) REFERENCES accounts ON DELETE CASCADE; COMMIT;`, 3},
+		{"BEGIN; DROP INDEX one_event; CREATE UNIQUE INDEX one_event ON events (id, account_id); COMMENT ON INDEX one_event IS 'new'; COMMIT;", 1},
+		{"BEGIN; DROP VIEW plan_names; ALTER TABLE plans ALTER name TYPE varchar; CREATE VIEW plan_names AS SELECT name FROM plans; COMMIT;", 1},
+		{"BEGIN; ALTER TABLE plans RENAME price TO old_price; ALTER TABLE plans ADD price bigint; CREATE INDEX ON plans (price); COMMIT;", 2},
+		{"BEGIN; ALTER TABLE events RENAME TO actions; CREATE VIEW events AS TABLE actions; COMMIT;", 1},
+		{`BEGIN; CREATE TABLE ranks (id int PRIMARY KEY); INSERT INTO ranks VALUES (1); ALTER TABLE accounts ADD rank_id int; ` + newTriggerSQL + `
+		  UPDATE accounts SET rank_id = 1; ALTER TABLE accounts ALTER rank_id SET NOT NULL, ADD FOREIGN KEY (rank_id) REFERENCES ranks; COMMIT;`, 5},
+		{`BEGIN; ALTER TABLE accounts ALTER plan_id SET DEFAULT 1; UPDATE accounts SET plan_id = 1 WHERE plan_id IS NULL;
+		  ALTER TABLE accounts ALTER plan_id SET NOT NULL; ALTER TABLE accounts ALTER plan_id DROP DEFAULT; COMMIT;`, 3},
+		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
+	} {
+		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)
+		runPsql(t, reference, test.sql)
+		require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary), test.sql)
+	}
+}
+
+func TestRefusedReplacementKeepsTheOldConstraint(t *testing.T) {
+	f := newFixture(t)
+	steps, err := f.newRehearser().Apply(t.Context(),
+		f.parseMigration(`ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CONSTRAINT known_kind CHECK (kind = 'a')`).Sections[0].SchemaStatements)
+	require.NoError(t, err)
+	f.primary.Exec(t, `UPDATE accounts SET kind = 'b' WHERE id = 1`)
+	expected := dumpDatabase(t, f.primary)
+	request := f.newRequest(steps[0])
+	_ = requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonSQLError)
+	require.NoError(t, f.lander.CleanUp(t.Context(), request))
+	require.Equal(t, expected, dumpDatabase(t, f.primary))
+}
+
+func TestResubmissionCompletesAHalfAppliedColumn(t *testing.T) {
+	const sql = `ALTER TABLE events ADD COLUMN IF NOT EXISTS plan_id int UNIQUE CHECK (plan_id > 0) REFERENCES plans`
+	t.Parallel()
+	for landedCount := 1; landedCount <= 3; landedCount++ {
+		t.Run(fmt.Sprint(landedCount, " landed parts"), func(t *testing.T) {
+			f := newFixture(t)
+			reference := installtest.NewDatabase(t, schemaSQL)
+			runPsql(t, reference, sql)
+			steps, err := f.newRehearser().Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
+			require.NoError(t, err)
+			f.branch = installtest.NewDatabase(t, schemaSQL)
+			for _, step := range steps[:landedCount] {
+				require.NoError(t, f.lander.Land(t.Context(), f.newRequest(step)))
+				for _, statement := range step.ListStatements() {
+					runPsql(t, f.branch, statement)
+				}
+			}
+			f.landMigration(sql)
+			require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary))
+		})
+	}
+}
+
+func TestBuildThatWouldFailValidWritesIsRefused(t *testing.T) {
+	f := newFixture(t)
+	for sql, message := range map[string]string{
+		`ALTER TABLE plans ADD UNIQUE (name) DEFERRABLE`: "deferrable key",
+		`CREATE UNIQUE INDEX ON plans (id)`:              "ON CONFLICT",
+	} {
+		require.Contains(t, requireRefusal(t, f.rehearseMigration(sql), model.ReasonUnsupported).Message, message)
+	}
+}
+
+func TestStepsAcceptWhatTheirStatementsDo(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`
+		CREATE TYPE address AS (street text, unit text);
+		CREATE TABLE shops (address address); INSERT INTO shops VALUES (ROW('Main Street', NULL));
+		CREATE MATERIALIZED VIEW totals AS SELECT 1 AS amount; CREATE INDEX by_amount ON totals (amount)`)
+	for _, sql := range []string{
+		`ALTER TABLE shops ALTER address SET NOT NULL`, `DROP INDEX by_amount`, `CREATE INDEX ON totals (amount)`, `CREATE INDEX ON ledger (abs(ledger.amount))`,
+		`ALTER TABLE events ADD CHECK ((amount > 0 AND id > 0) IS NOT NULL), ADD CHECK ((CASE WHEN id > 0 THEN ARRAY[1] END)[1] = 1), ADD is_open boolean DEFAULT (NOT false)`,
+		`ALTER TABLE plans ADD CHECK (name NOT LIKE '%!_' ESCAPE '!' AND id BETWEEN 1 + 0 AND 9 AND nullif(id, 5) IS DISTINCT FROM -1 AND (name COLLATE "C") SIMILAR TO 'f' || '%|paid')`,
+		`CREATE INDEX ON plans ((id + 1), (name COLLATE "C"), lower(name || 'a')) WHERE id > 0 OR name IS NULL`,
+		`BEGIN; UPDATE plans SET name = trim(name);
+		ALTER TABLE plans ADD next_id int CONSTRAINT next_plan REFERENCES plans INITIALLY DEFERRED; SET CONSTRAINTS next_plan IMMEDIATE; COMMIT`,
+	} {
+		f.landMigration(sql)
+	}
+	require.True(t, pgtest.QueryValue[bool](t, f.admin, `SELECT attnotnull FROM pg_attribute WHERE attrelid = 'shops'::regclass AND attname = 'address'`))
+}

@@ -1,0 +1,116 @@
+package migration_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+// runPsqlOnBoth runs script as the application's role.
+func (f *fixture) runPsqlOnBoth(script string) {
+	f.t.Helper()
+	runPsql(f.t, f.branch, script)
+	runPsql(f.t, f.primary, script)
+}
+
+// rehearseMigration returns the first error of the rehearsal of sql. psql runs its data changes.
+func (f *fixture) rehearseMigration(sql string) error {
+	f.t.Helper()
+	rehearser := f.newRehearser()
+	for _, section := range f.parseMigration(sql).Sections {
+		_, err := rehearser.Apply(f.t.Context(), section.SchemaStatements)
+		if err == nil {
+			err = rehearser.CheckChange(section.BlockStatements)
+		}
+		if err != nil {
+			return err
+		}
+		runPsql(f.t, f.branch, section.ChangeSource)
+	}
+	return nil
+}
+
+func TestStepCommitsNothingThatAFunctionDoesOnlyOnThePrimary(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`
+		CREATE SEQUENCE numbers;
+		CREATE TABLE commands (sql text);
+		CREATE FUNCTION run_command() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE coalesce((TABLE public.commands), 'SELECT'); RETURN 1; END $$;
+		CREATE FUNCTION get_value(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		  BEGIN IF EXISTS (TABLE public.commands) THEN RETURN public.run_command(); END IF; RETURN 1; END $$;
+		ALTER TABLE events ADD CONSTRAINT unvalidated CHECK (get_value(id) = 1) NOT VALID`)
+	for index, command := range []string{
+		`UPDATE public.accounts SET balance = 0`, `SELECT setval('public.numbers', 500)`, `ALTER TABLE public.accounts DROP CONSTRAINT known_kind`,
+	} {
+		_, err := f.admin.Exec(t.Context(), `WITH deleted AS (DELETE FROM commands) INSERT INTO commands VALUES ($1)`, command)
+		require.NoError(t, err)
+		initial := dumpDatabase(t, f.primary)
+		for _, sql := range []string{
+			fmt.Sprintf(`ALTER TABLE plans ADD value_%d int DEFAULT get_value(1)`, index),
+			fmt.Sprintf(`ALTER TABLE ledger ADD CONSTRAINT check_%d CHECK (get_value(id) = 1)`, index),
+			`ALTER TABLE events VALIDATE CONSTRAINT unvalidated`,
+		} {
+			request := f.newRequest(f.planStep(sql))
+			var refusal *model.Refusal
+			require.ErrorAs(t, f.lander.Land(t.Context(), request), &refusal, "%s: %s", sql, command)
+			require.NoError(t, f.lander.CleanUp(t.Context(), request))
+			require.Equal(t, initial, dumpDatabase(t, f.primary), "%s: %s", sql, command)
+		}
+	}
+	require.Contains(t, requireRefusal(t, f.rehearseMigration(`CREATE INDEX ON plans (get_value(id))`), model.ReasonUnsupported).Message, "volatile function run_command")
+}
+
+func TestStepCanCallFunctionsThatOnlyCompute(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`
+		CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower($1); END';
+		CREATE FUNCTION get_label(text) RETURNS text IMMUTABLE RETURN trim(fold($1))`)
+	f.landMigration(`ALTER TABLE plans ADD label text DEFAULT get_label('A'), ADD CHECK (get_label(name) <> ''); CREATE INDEX ON plans (get_label(name))`)
+}
+
+func TestRehearsalOfAStepReadsNoHiddenRow(t *testing.T) {
+	f := newFixture(t)
+	f.branch.Exec(t, `
+		CREATE TABLE salaries (amount int); INSERT INTO salaries VALUES (987654); GRANT SELECT ON salaries TO app;
+		ALTER TABLE salaries ENABLE ROW LEVEL SECURITY; CREATE POLICY hide_rows ON salaries USING (current_user <> 'app')`)
+	runPsql(t, f.branch, `
+		CREATE FUNCTION read_salary() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+		  PERFORM set_config('session_authorization', NULL, true), set_config('role', 'none', true);
+		  RAISE 'amount %', (SELECT max(amount) FROM salaries);
+		END $$`)
+	err := f.rehearseMigration(`ALTER TABLE plans ADD amount int DEFAULT read_salary()`)
+	require.NotContains(t, err.Error(), "987654")
+	_ = requireRefusal(t, err, model.ReasonUnsupported)
+}
+
+func TestStepRejectsAStoredReferenceToADisabledFunction(t *testing.T) {
+	f := newFixture(t)
+	err := f.rehearseMigration(`CREATE FUNCTION end_session(int) RETURNS boolean RETURN pg_terminate_backend($1)`)
+	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "such as setval")
+}
+
+func TestReadOnlyRoleCannotRunAStep(t *testing.T) {
+	f := newFixture(t)
+	const readOnlySQL = `DO $$ BEGIN EXECUTE format('ALTER ROLE app IN DATABASE %I SET default_transaction_read_only = on', current_database()); END $$`
+	request := f.newRequest(f.planStep(`CREATE INDEX ON plans (name)`))
+	f.branch.Exec(t, readOnlySQL)
+	f.primary.Exec(t, readOnlySQL)
+	require.Contains(t, requireRefusal(t, f.rehearseMigration(`ALTER TABLE plans ADD note text`), model.ReasonUnsupported).Message, "read-only")
+	require.Contains(t, requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonUnsupported).Message, "read-only")
+}
+
+func TestProbeIgnoresRowSecurity(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`
+		CREATE POLICY own_tenant ON events USING (account_id = current_setting('app.account_id', true)::int);
+		ALTER TABLE events ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	request := f.newRequest(f.planStep(`ALTER TABLE events ADD CHECK (events.amount > 0)`))
+	f.primary.Exec(t, `INSERT INTO events VALUES (0, 0, -1)`)
+	require.Equal(t, pgerrcode.CheckViolation, requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonSQLError).SQLState)
+	require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pg_constraint WHERE conrelid = 'events'::regclass`))
+}

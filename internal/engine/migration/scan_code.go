@@ -1,0 +1,81 @@
+package migration
+
+// The guards of an execution last for one transaction, and block other landings. A concurrent index build cannot have
+// them, and another scan should not. This file proves that a scan needs none: it follows every name that its code has.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/sql/schemastep"
+)
+
+// listReachableCodeSQL returns the code that the names $1, of which $2 can be called, can denote. It adds every cast and
+// operator of the application, and every domain's constraints if $3 is true. problem is empty for code that only computes a value.
+const listReachableCodeSQL = `
+	WITH functions AS (
+	  SELECT p.*, lanname, p.oid < 16384 OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e') AS is_installed
+	  FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+	  WHERE proname = ANY ($2::name[]) OR p.oid IN (
+	    SELECT castfunc FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = c.oid AND deptype = 'e')
+	    UNION ALL
+	    SELECT oprcode FROM pg_operator o WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e'))),
+	relations AS (SELECT oid, relkind FROM pg_class WHERE oid = ANY (pgland.list_inheritance_family(ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[]))))),
+	code (text, problem, is_application_object) AS (
+	  SELECT CASE WHEN NOT is_installed THEN concat_ws(' ', coalesce(pg_get_function_sqlbody(oid), prosrc), E'\n', pg_get_expr(proargdefaults, 0)) END, CASE
+	    WHEN provolatile = 'v' AND NOT (oid < 16384 AND proname IN ('clock_timestamp', 'gen_random_uuid', 'pg_sleep', 'random')) THEN 'the volatile function ' || proname
+	    WHEN oid < 16384 AND proname LIKE '%\_to\_xml%' THEN 'the function ' || proname || ', which runs a query'
+	    WHEN NOT is_installed AND (lanname NOT IN ('sql', 'plpgsql') OR EXISTS (
+	      SELECT FROM unnest(proconfig) setting WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization', 'standard_conforming_strings')))
+	    THEN 'the function ' || proname || ', whose language or settings pgland cannot examine' END, NOT is_installed
+	  FROM functions
+	  UNION ALL SELECT CASE relkind WHEN 'v' THEN pg_get_viewdef(oid) WHEN 'p' THEN pg_get_partkeydef(oid) END, CASE relkind WHEN 'f' THEN 'a foreign table' END, false FROM relations
+	  UNION ALL SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), NULL, false FROM pg_policy JOIN relations r ON r.oid = polrelid
+	  UNION ALL SELECT pg_get_expr(conbin, conrelid), NULL, false FROM pg_constraint JOIN relations r ON r.oid = conrelid
+	  UNION ALL SELECT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid)), NULL, false FROM pg_index JOIN relations r ON r.oid = indrelid
+	  UNION ALL SELECT pg_get_expr(stxexprs, stxrelid), NULL, false FROM pg_statistic_ext JOIN relations r ON r.oid = stxrelid
+	  UNION ALL SELECT NULL, NULL, true FROM pg_type WHERE typname = ANY ($1::name[]) AND oid >= 16384
+	  UNION ALL SELECT pg_get_expr(conbin, 0), NULL, false FROM pg_constraint WHERE contypid >= 16384 AND $3)
+	SELECT DISTINCT coalesce(text, ''), coalesce(problem, ''), is_application_object FROM code`
+
+// reachableCode is a row of listReachableCodeSQL.
+type reachableCode struct {
+	Text                string
+	Problem             string
+	IsApplicationObject bool
+}
+
+// findUnprovenCode describes code that texts can reach, and that could do more than compute a value. It returns "" if there is none.
+func findUnprovenCode(ctx context.Context, current *session, texts ...string) (problem string, err error) {
+	var names, calledNames []string
+	includesDomains := false
+	isVisited := map[string]bool{"": true}
+	for isExtended := len(texts) > 0; isExtended; {
+		for _, text := range texts {
+			found, err := schemastep.ListIdentifiers(text)
+			if err != nil || slices.Contains(found.All, "execute") {
+				return "dynamic SQL, or code that pgland cannot scan", nil //nolint:nilerr // Code that cannot be scanned is unproven.
+			}
+			names = append(names, found.All...)
+			calledNames = append(calledNames, found.Callable...)
+		}
+		codes, err := queryCatalog(ctx, current, pgx.RowToStructByPos[reachableCode], listReachableCodeSQL, names, calledNames, includesDomains)
+		if err != nil {
+			return "", err
+		}
+		texts = nil
+		isExtended = false
+		for _, code := range codes {
+			if code.Problem != "" {
+				return code.Problem, nil
+			}
+			isExtended = isExtended || !isVisited[code.Text] || code.IsApplicationObject && !includesDomains
+			includesDomains = includesDomains || code.IsApplicationObject
+			isVisited[code.Text] = true
+			texts = append(texts, code.Text)
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,269 @@
+package schemastep
+
+// A transaction block of the file lands as several parts, and customers write between them. That is harmless if each
+// such write could have preceded the block or followed it. So a block has this form:
+//
+//  1. Additions, which no write observes.
+//  2. The core: one transaction with every statement that changes what a write does.
+//  3. Constraints and indexes, whose builds fail on an earlier write that violates them.
+//
+// A data change can be between those if [Block.AddChange] and [Block.Arrange] find no conflict.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// DivisionError says why the statements of two lines, which the file has made atomic, cannot be separate parts.
+type DivisionError struct {
+	EarlierLine, LaterLine int
+	Cause                  string
+}
+
+func (e *DivisionError) Error() string {
+	if e.EarlierLine == e.LaterLine {
+		return fmt.Sprintf("line %d would land as several parts, and %s", e.LaterLine, e.Cause)
+	}
+	return fmt.Sprintf("the statements of lines %d and %d belong to one transaction, but would land as separate parts, and %s", e.EarlierLine, e.LaterLine, e.Cause)
+}
+
+// DataStatement describes a data statement of a transaction block. Its names have no schema, and omit temporary tables.
+type DataStatement struct {
+	Line              int
+	TransactionNumber int
+	Tables            []string
+	WrittenTables     []string
+	// CallsFunctions is true if it calls a function that can read a table, and IsOpaque if it can write any.
+	CallsFunctions bool
+	IsOpaque       bool
+	// IsUpdate is true if its only write is an UPDATE. AssignedColumns then omits those that its WHERE clause requires to be NULL.
+	IsUpdate        bool
+	AssignedColumns []string
+	// ReadColumns are in the values of an UPDATE.
+	ReadColumns []string
+}
+
+// Block follows one transaction block through the sections of a migration. A line is 0 unless there is such a statement.
+type Block struct {
+	// Start precedes the first schema statement, and current follows the last one so far.
+	Start, current []Object
+	behaviorLine   int
+	coreLine       int
+	// removalLine is that of a step after which a table has fewer rules than at the start.
+	removalLine  int
+	defaultLines map[objectKey]int
+	// dataLine is that of a data statement that uses an existing table, and writeLines has those that write one, by its name.
+	dataLine   int
+	writeLines map[string]int
+}
+
+const (
+	missedWriteCause = "a customer's write between them would get the effect of only one"
+	fewerRulesCause  = "a refusal of the second would leave a table without a constraint or a trigger"
+)
+
+func (b *Block) isNewTable(name string) bool {
+	return slices.ContainsFunc(b.current, func(object Object) bool { return object.Kind == kindRelation && object.Table == name }) && !b.hasExisting(kindRelation, name, name)
+}
+
+// hasExisting reports whether, in any schema, the name denotes an object from before the block.
+func (b *Block) hasExisting(kind ObjectKind, table, name string) bool {
+	return slices.ContainsFunc(b.current, func(object Object) bool {
+		return object.Kind == kind && object.Table == table && object.Name == name && (Observation{BlockStart: b.Start}.isExisting(object) || kind == kindRelation && !object.isTable())
+	})
+}
+
+// isBackfill reports whether statement only fills columns that are new or NULL, with values that do not depend on their present ones.
+func (b *Block) isBackfill(statement DataStatement) bool {
+	return statement.IsUpdate && !statement.IsOpaque && !slices.ContainsFunc(statement.AssignedColumns, func(column string) bool {
+		return b.current == nil || b.hasExisting(kindColumn, statement.WrittenTables[0], column) || slices.Contains(statement.ReadColumns, column)
+	})
+}
+
+// AddChange takes the block's statements in one data change. An error is a *DivisionError.
+func (b *Block) AddChange(statements []DataStatement) error {
+	earlierDataLine := b.dataLine
+	isExistingTable := func(name string) bool { return !b.isNewTable(name) }
+	for _, statement := range statements {
+		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
+		usesExisting := writesExisting || statement.CallsFunctions || slices.ContainsFunc(statement.Tables, isExistingTable)
+		switch {
+		case b.removalLine > 0:
+			return &DivisionError{b.removalLine, statement.Line, fewerRulesCause}
+		case !usesExisting:
+			continue
+		case writesExisting && b.isBackfill(statement):
+		case b.behaviorLine > 0:
+			return &DivisionError{b.behaviorLine, statement.Line, "a customer's write between them would get the effects of both"}
+		case writesExisting && earlierDataLine > 0:
+			return &DivisionError{earlierDataLine, statement.Line, missedWriteCause}
+		}
+		for column, line := range b.defaultLines {
+			if slices.Contains(statement.WrittenTables, column.table) && slices.Contains(statement.AssignedColumns, column.name) && slices.Contains(statement.ReadColumns, column.name) {
+				return &DivisionError{line, statement.Line, "a customer's write between them would get the effects of both"}
+			}
+		}
+		b.dataLine = cmp.Or(b.dataLine, statement.Line)
+		for _, table := range statement.WrittenTables {
+			b.writeLines = setLine(b.writeLines, table, statement.Line)
+		}
+	}
+	return nil
+}
+
+func setLine[Key comparable](lines map[Key]int, key Key, line int) map[Key]int {
+	if lines == nil {
+		lines = map[Key]int{}
+	}
+	lines[key] = line
+	return lines
+}
+
+// Arrange takes the steps of consecutive schema statements of the block, which gave the objects in after. It returns
+// the steps to run. Those can be in another order, so the caller verifies their result. An error is a *DivisionError.
+func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
+	for _, step := range steps {
+		err := b.checkStep(step, indexObjects(after))
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, step := range steps {
+		if step.effect.kind == effectBehavior {
+			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
+		}
+		if step.effect.startsCore() && step.effect.kind != effectDefault {
+			b.coreLine = cmp.Or(b.coreLine, step.Line)
+		}
+		if step.effect.removesRule && hasFewerRules(b.Start, after) {
+			b.removalLine = cmp.Or(b.removalLine, step.Line)
+		}
+		for _, column := range step.effect.defaults {
+			b.defaultLines = setLine(b.defaultLines, column, step.Line)
+		}
+	}
+	b.current = after
+	return formCore(steps), nil
+}
+
+// checkStep compares step with the block's earlier parts, from which a data change or a SET separates it.
+func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
+	switch isBehavior := step.effect.kind == effectBehavior; {
+	case b.removalLine > 0:
+		return &DivisionError{b.removalLine, step.Line, fewerRulesCause}
+	case isBehavior && b.dataLine+b.coreLine > 0:
+		return &DivisionError{cmp.Or(b.dataLine, b.coreLine), step.Line, missedWriteCause}
+	}
+	for key, object := range after {
+		if step.effect.skipsRows && key.name == step.effect.createdName && strings.HasSuffix(object.Definition, " NOT VALID") && b.writeLines[key.table] > 0 {
+			return &DivisionError{b.writeLines[key.table], step.Line, "a customer's write between them would escape the constraint, which stays NOT VALID"}
+		}
+	}
+	for _, column := range step.effect.defaults {
+		// NOT NULL finds a row that got neither the data change nor the default.
+		if line := b.writeLines[column.table]; line > 0 && !after[column].IsNotNull {
+			return &DivisionError{line, step.Line, "a row that a customer inserts between them would get the effect of neither"}
+		}
+	}
+	return nil
+}
+
+// hasFewerRules reports whether a table of start has fewer rules of some kind in after.
+func hasFewerRules(start, after []Object) bool {
+	type tableKind struct {
+		tableOID uint32
+		kind     ObjectKind
+	}
+	counts := map[tableKind]int{}
+	for increment, objects := range map[int][]Object{-1: start, 1: after} {
+		for _, object := range objects {
+			// A key counts as its index.
+			if object.isRule() && object.Kind != kindUnique && object.Kind != kindPrimaryKey {
+				counts[tableKind{object.TableOID, object.Kind}] += increment
+			}
+		}
+	}
+	for _, count := range counts {
+		if count < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// ReusesName reports whether one of steps gives an object a name that another had at the start of the block.
+func ReusesName(steps []Step) bool {
+	return slices.ContainsFunc(steps, func(step Step) bool { return step.effect.reusesName })
+}
+
+// formCore combines the first step that changes what writes do with each later one that cannot precede or follow it.
+func formCore(steps []Step) []Step {
+	var before, core, after []Step
+	hasOnlyRemovals := true
+	removesRule := slices.ContainsFunc(steps, func(step Step) bool { return step.effect.removesRule })
+	for index, step := range steps {
+		isNamedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
+			return len(later.Builds) == 0 && later.effect.kind != effectComment && slices.Contains(later.Dependencies[0].Names, step.effect.createdName)
+		})
+		// A new rule commits with the removal of another of its table, because it can be the replacement.
+		isReplacement := step.effect.reusesName || step.effect.kind == effectRule && slices.ContainsFunc(core, step.sharesTable)
+		switch {
+		case len(core) == 0 && !step.effect.startsCore():
+			before = append(before, step)
+		case step.effect.kind == effectComment && len(after) > 0:
+			after = append(after, step)
+		case hasOnlyRemovals && !isReplacement && (step.effect.kind == effectAddition || step.effect.kind == effectRule):
+			before = append(before, step)
+		case len(step.Builds) > 0 && !removesRule && !step.effect.reusesName && !isNamedLater:
+			after = append(after, step)
+		default:
+			core = append(core, step)
+			hasOnlyRemovals = hasOnlyRemovals && step.effect.kind != effectBehavior && step.effect.kind != effectAdjustment
+		}
+	}
+	if len(core) > 0 {
+		before = append(before, combineSteps(core))
+	}
+	return append(before, after...)
+}
+
+// sharesTable compares the names without their schemas.
+func (s Step) sharesTable(other Step) bool {
+	return slices.ContainsFunc(s.ListTables(), func(left string) bool {
+		return slices.ContainsFunc(other.ListTables(), func(right string) bool { return strings.HasSuffix(left, right) || strings.HasSuffix(right, left) })
+	})
+}
+
+// combineSteps runs the builds of steps, and then their commits in one transaction.
+func combineSteps(steps []Step) Step {
+	combined := steps[0]
+	dependencies := combined.Dependencies[0]
+	for _, step := range steps[1:] {
+		combined.LastLine = step.Line
+		combined.Builds = slices.Concat(combined.Builds, step.Builds)
+		commit := &combined.Commit
+		commit.Statements = slices.Concat(commit.Statements, step.Commit.Statements)
+		commit.Table = cmp.Or(commit.Table, step.Commit.Table)
+		for _, table := range step.Commit.ListTables() {
+			if !slices.Contains(commit.ListTables(), table) {
+				commit.ReferencedTables = append(slices.Clone(commit.ReferencedTables), table)
+			}
+		}
+		if commit.ReferenceLockMode != lockAccessExclusive {
+			commit.ReferenceLockMode = cmp.Or(step.Commit.ReferenceLockMode, lockShareRowExclusive)
+		}
+		dependencies.Names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(dependencies.Names, step.Dependencies[0].Names))))
+		dependencies.CompleteNames = slices.Concat(dependencies.CompleteNames, step.Dependencies[0].CompleteNames)
+	}
+	combined.Dependencies = []Dependencies{dependencies}
+	switch last := steps[len(steps)-1].Description; len(steps) {
+	case 1:
+	case 2:
+		combined.Description += ", and " + last
+	default:
+		combined.Description += fmt.Sprintf(", make %d more changes, and %s", len(steps)-2, last)
+	}
+	return combined
+}
