@@ -146,3 +146,25 @@ func TestFormatCommandQuotesForTheShell(t *testing.T) {
 	assert.Equal(t, `pgland declare overwrite public.accounts.note`, declaration.Overwrite.FormatCommand("public.accounts.note"))
 	assert.Equal(t, `pgland declare overwrite 'public."it'\''s".note'`, declaration.Overwrite.FormatCommand(`public."it's".note`))
 }
+
+// A landing that is being staged has read the declarations, and verifies only the versions of its objects.
+func TestRemovalChangesTheVersionOfItsObject(t *testing.T) {
+	t.Parallel()
+	_, admin := newDeclaredDatabase(t)
+	const versionSQL = `SELECT pgland.get_object_version(ARRAY[coalesce(to_regclass($1)::oid, to_regproc($1)::oid)])`
+	require.NoError(t, declaration.Add(t.Context(), admin, declaration.NoIncrementalReaders, "accounts"))
+	for _, removal := range []struct {
+		kind         declaration.Kind
+		name, object string
+	}{
+		{declaration.Overwrite, `Accounts."Note"`, "accounts"},
+		{declaration.NoIncrementalReaders, "accounts", "accounts"},
+		{declaration.LockIndependent, "get_fee", "get_fee"},
+	} {
+		version := pgtest.QueryValue[int64](t, admin, versionSQL, removal.object)
+		otherVersion := pgtest.QueryValue[int64](t, admin, versionSQL, "history")
+		require.NoError(t, declaration.Remove(t.Context(), admin, removal.kind, removal.name))
+		assert.NotEqual(t, version, pgtest.QueryValue[int64](t, admin, versionSQL, removal.object), removal.kind.Name)
+		assert.Equal(t, otherVersion, pgtest.QueryValue[int64](t, admin, versionSQL, "history"), removal.kind.Name)
+	}
+}

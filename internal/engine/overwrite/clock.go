@@ -31,7 +31,7 @@ func (r *Rule) isModificationTime(root *catalog.Table, name string) bool {
 
 // Clock has the readings of the database's clock between which an execution has run.
 type Clock struct {
-	// StartedAt is the execution's now().
+	// StartedAt is the execution's now(). It follows Now if the landing is staged for the end of a hold.
 	StartedAt time.Time
 	// Now follows the writes that are recorded.
 	Now time.Time
@@ -61,7 +61,7 @@ func (c Clock) isStampInZone(before, after value, layout string, offset time.Dur
 		earliest = earliest.Truncate(24 * time.Hour)
 	}
 	newTime, err := time.Parse(layout, after.text)
-	if err != nil || newTime.Before(earliest) || newTime.After(latest) {
+	if err != nil || newTime.Before(earliest) || newTime.After(latest) && newTime.After(c.StartedAt.Add(offset+clockTolerance)) {
 		return false
 	}
 	if before.isNull || before.text == "-infinity" {

@@ -63,3 +63,16 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = o
   FROM (SELECT DISTINCT object_type FROM pgland.declarations) t, pgland.list_declarable_objects(t.object_type) o
   WHERE d.object_oid IS NOT NULL AND d.object_type = t.object_type AND d.object_name = o.object_name
 $$;
+
+-- A landing that has read a declaration verifies the versions of its objects when it commits.
+-- pgland_shadow.verify_copies and each login test the other types of object again.
+CREATE OR REPLACE FUNCTION pgland.record_declaration_removal() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland.record_schema_change(ARRAY(
+    SELECT relid::oid FROM pg_partition_tree(target) WHERE OLD.object_type <> 'function' UNION SELECT target))
+  FROM coalesce((SELECT tgrelid FROM pg_trigger WHERE OLD.object_type = 'trigger' AND oid = OLD.object_oid), OLD.object_oid) target;
+  RETURN NULL;
+END $$;
+
+CREATE TRIGGER record_removal AFTER DELETE ON pgland.declarations FOR EACH ROW
+  WHEN (OLD.object_oid IS NOT NULL AND OLD.object_type IN ('table', 'column', 'trigger', 'function')) EXECUTE FUNCTION pgland.record_declaration_removal();
