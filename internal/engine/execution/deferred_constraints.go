@@ -62,7 +62,7 @@ func (*Transaction) QueueLateWriteCheck(batch *pgx.Batch) {
 // runs the deferred triggers of the root tables rootOIDs. A trace includes their reads.
 func (t *Transaction) CheckDeferredConstraints(ctx context.Context, rootOIDs []uint32) error {
 	batch := &pgx.Batch{}
-	t.tracer.QueueDeferredTriggers(batch)
+	t.tracer.QueueConstraintCheck(batch)
 	t.queueUserCode(batch, boundStep{sql: `SELECT pgland.check_deferred_constraints($1)`, arguments: []any{rootOIDs}, description: deferredDescription}, discardRows)
 	t.tracer.QueueStop(batch)
 	return t.Send(ctx, batch)

@@ -180,3 +180,32 @@ func TestBarrierIsNotUsedBesideAWriterFromBeforeTheLeader(t *testing.T) {
 	f.write(`COMMIT`)
 	require.Eventually(t, func() bool { return f.lander.ObserveGate(t.Context()) == nil && f.lander.PrefersBarrier() }, time.Minute, time.Millisecond)
 }
+
+// The customer has passed the barrier, so only its lock timeout keeps it from committing inside the fence.
+func TestBarrierWaitsForAHolderOfTheGateThatCatchesALockTimeout(t *testing.T) {
+	f := newFixture(t, "")
+	f.lander.SetPrefersBarrier(true)
+	f.requireLanded(f.prepare(`DELETE FROM ledger WHERE account_id = 2`))
+	current := f.lander.NewLanding(f.prepare(ledgerTotalSource))
+	defer current.Close(t.Context())
+	f.write(`SELECT pg_advisory_lock(2)`)
+	holder := f.Connect(t)
+	pgtest.Execute(t, holder, `BEGIN; INSERT INTO ledger (account_id, amount) VALUES (1, 5); LOCK pgland.gate IN ROW SHARE MODE; SET LOCAL lock_timeout = '200ms'`)
+	finished := make(chan error, 1)
+	go func() {
+		_, err := holder.Exec(t.Context(), `DO $$ BEGIN
+			WHILE NOT pg_try_advisory_xact_lock(2) LOOP
+			  BEGIN PERFORM pg_relation_size('pgland.barrier'), pg_sleep(0.001); EXCEPTION WHEN lock_not_available THEN NULL; END;
+			END LOOP; END $$`)
+		finished <- err
+	}()
+	_, err := current.Attempt(t.Context())
+	require.ErrorAs(t, err, new(*landing.ContentionError))
+	require.ErrorContains(t, err, "the barrier")
+	f.write(`SELECT pg_advisory_unlock(2)`)
+	require.NoError(t, pgtest.ReceiveValue(t, finished))
+	pgtest.Execute(t, holder, `COMMIT`)
+	_, err = f.attemptUntilVerdict(current)
+	require.NoError(t, err)
+	assert.Equal(t, "35", f.queryText(`SELECT balance FROM accounts WHERE id = 50`))
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/model"
 )
 
 const deferredCheckSQL = `
@@ -37,4 +38,15 @@ func TestDeferredTriggersPrecedeTheFencedReplay(t *testing.T) {
 	}
 	_, err := queued.Attempt(t.Context())
 	require.NoError(t, err)
+}
+
+func TestEarlyConstraintCheckKeepsTheTrace(t *testing.T) {
+	f := newFixture(t, "")
+	traced := f.lander.NewLanding(f.prepare(`INSERT INTO ledger (account_id, amount) VALUES (3, 1);
+		DO $$ BEGIN FOR n IN 1..3 LOOP INSERT INTO notes SELECT id, status FROM accounts WHERE id = 10 + 7 * n; END LOOP; END $$`, 0, 1))
+	traced.RecordSeal(seal.Result{IsGap: true})
+	f.beforeFence = func() { f.write(`INSERT INTO accounts SELECT max(id) + 1, 0 FROM accounts`) }
+	outcome, err := traced.Attempt(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, model.StrategyOptimistic, outcome.Strategy)
 }

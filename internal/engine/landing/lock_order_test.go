@@ -13,6 +13,7 @@ const (
 		CREATE TABLE unlinked_events (id bigserial, account_id int, is_landed boolean);
 		CREATE TABLE transfers (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, account_id int, peer_id bigint REFERENCES accounts, is_landed boolean);
 		CREATE TABLE timed_events (id timestamptz DEFAULT clock_timestamp(), account_id int, is_landed boolean);
+		CREATE TABLE numbered_events (number int GENERATED ALWAYS AS IDENTITY, id int GENERATED ALWAYS AS IDENTITY, account_id int, is_landed boolean);
 		CREATE TABLE fees (id int PRIMARY KEY, account_id int);
 		INSERT INTO fees SELECT id, 1 + id * 7 % 30 FROM generate_series(1, 60) id;`
 	bulkCreditSQL = `UPDATE accounts SET balance = balance + 1 WHERE id <= 30;`
@@ -32,8 +33,9 @@ func TestGeneratedValuesFollowTheLocksOfTheFile(t *testing.T) {
 		"temporary table": {"events", `CREATE TEMP TABLE credits AS SELECT generate_series(1, 30) AS account_id;
 			UPDATE accounts SET balance = balance + 1 FROM credits WHERE id = account_id;
 			INSERT INTO events (account_id, is_landed) SELECT account_id, true FROM credits`, true},
-		"computed key":   {"events", bulkCreditSQL + `INSERT INTO events (account_id, is_landed) SELECT 31 - id, true FROM accounts WHERE id <= 30`, true},
-		"no foreign key": {"unlinked_events", bulkCreditSQL + `INSERT INTO unlinked_events (account_id, is_landed) SELECT account_id, true FROM fees`, true},
+		"computed key":           {"events", bulkCreditSQL + `INSERT INTO events (account_id, is_landed) SELECT 31 - id, true FROM accounts WHERE id <= 30`, true},
+		"no foreign key":         {"unlinked_events", bulkCreditSQL + `INSERT INTO unlinked_events (account_id, is_landed) SELECT account_id, true FROM fees`, true},
+		"second identity column": {"numbered_events", bulkCreditSQL + `INSERT INTO numbered_events (account_id, is_landed) SELECT account_id, true FROM fees`, true},
 		"foreign key to a peer": {"transfers", bulkCreditSQL + `INSERT INTO transfers (account_id, peer_id, is_landed)
 			SELECT 31 - id, id, true FROM accounts WHERE id <= 30`, true},
 		"clock":      {"timed_events", bulkCreditSQL + `INSERT INTO timed_events (account_id, is_landed) SELECT account_id, true FROM fees`, false},

@@ -164,3 +164,22 @@ func TestFileWithCopyDataGetsAQueue(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, f.queryText(`SELECT 100 + count(*) FROM notes WHERE account_id = 7`), f.queryText(`SELECT balance FROM accounts WHERE id = 1`))
 }
+
+// Only the third of five updates of one row assigns the value from sources, and only the row's partition forbids NULL.
+func TestSummedUpdatesKeepTheNotNullConstraintOfAPartition(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE counters (id int PRIMARY KEY, total int NOT NULL, label text) PARTITION BY RANGE (id);
+		CREATE TABLE first_counters PARTITION OF counters (label NOT NULL) DEFAULT;
+		INSERT INTO counters VALUES (1, 0, '');
+		CREATE TABLE sources (id int PRIMARY KEY, label text); INSERT INTO sources SELECT generate_series(1, 5), 'label';`)
+	f.queuesUpdates = true
+	request := f.prepare(`DO $$ DECLARE source record; BEGIN FOR source IN SELECT label FROM sources ORDER BY id LOOP
+		UPDATE counters SET total = total + 1, label = source.label WHERE id = 1; END LOOP; END $$`, 0)
+	require.NotNil(t, request.Evidence.Queued, request.Evidence.QueueRestriction)
+	f.write(`UPDATE sources SET label = NULL WHERE id = 3`)
+	current := f.lander.NewLanding(request).NewQueuedLanding()
+	defer current.Close(t.Context())
+	current.ForcePlan(1)
+	_, err := current.Attempt(t.Context())
+	require.ErrorContains(t, err, "not-null constraint")
+	assert.Equal(t, "0", f.queryText(`SELECT total FROM counters`))
+}

@@ -47,6 +47,23 @@ type rowAgeMap struct {
 	changes map[int]plan.AgeHistogram
 }
 
+var (
+	// canonicalOutputFunctions print equal values alike in the change feed, the capture triggers and every view.
+	canonicalOutputFunctions = strings.Fields(`boolout byteaout charout cidr_out date_out enum_out inet_out int2out int4out int8out
+		macaddr_out nameout oidout textout time_out timestamp_out timestamptz_out uuid_out varcharout`)
+	// paddingOutputFunctions do so if the column has a type modifier.
+	paddingOutputFunctions = []string{"bpcharout", "numeric_out"}
+)
+
+// hasCanonicalKeyText reports whether equal keys of table have equal text. Otherwise one row could get two levels.
+func hasCanonicalKeyText(table *catalog.Table) bool {
+	return !slices.ContainsFunc(table.Key, func(name string) bool {
+		column := table.Columns[table.FindColumn(name)]
+		isPadded := slices.Contains(paddingOutputFunctions, column.OutputFunction) && strings.HasSuffix(column.TypeName, ")")
+		return !column.IsDeterministic || !isPadded && !slices.Contains(canonicalOutputFunctions, column.OutputFunction)
+	})
+}
+
 func convertKey(values []string) relational.Row {
 	key := make(relational.Row, len(values))
 	for index := range values {
@@ -156,23 +173,27 @@ func (h *rowAgeMap) listKeys(table *catalog.Table, isSelected func(plan.Level) b
 }
 
 // measureLevels reads the rows' xmin through connection, which also loads their pages.
-// The rows of a table that it cannot read stay cold.
-func (h *rowAgeMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) (err error) {
+// The rows of a table that it cannot read stay cold. Each query is rolled back, because a policy can have side effects.
+func (h *rowAgeMap) measureLevels(ctx context.Context, connection *pgx.Conn, clock clockSamples) error {
+	beginSQL, rollbackSQL := `BEGIN READ ONLY`, `ROLLBACK`
 	if connection.PgConn().TxStatus() != 'I' {
-		_, err = connection.Exec(ctx, `SAVEPOINT pgland_row_ages`)
+		beginSQL, rollbackSQL = `SAVEPOINT pgland_row_ages`, `ROLLBACK TO SAVEPOINT pgland_row_ages; RELEASE SAVEPOINT pgland_row_ages`
 	}
 	for table, ages := range h.tables {
 		for rows := range slices.Chunk(slices.Collect(maps.Values(ages.rows)), ageChunkSize) {
-			err := ages.measureRows(ctx, connection, clock, table, rows)
-			if connection.PgConn().TxStatus() == 'E' {
-				_, err = connection.Exec(ctx, `ROLLBACK TO SAVEPOINT pgland_row_ages`)
+			_, err := connection.Exec(ctx, beginSQL)
+			if err == nil {
+				err = ages.measureRows(ctx, connection, clock, table, rows)
 			}
-			if err != nil && (sqlstate.GetCode(err) == "" || connection.IsClosed()) {
+			if err == nil || sqlstate.GetCode(err) != "" && !connection.IsClosed() {
+				_, err = connection.Exec(ctx, rollbackSQL)
+			}
+			if err != nil {
 				return fmt.Errorf("read the age of rows of %s: %w", table.QualifiedName, err)
 			}
 		}
 	}
-	return err
+	return nil
 }
 
 func (t *tableAges) measureRows(ctx context.Context, connection *pgx.Conn, clock clockSamples, table *catalog.Table, rows []*rowAge) error {

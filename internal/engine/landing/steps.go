@@ -177,13 +177,13 @@ func findUncoveredTable(tree *relational.Tree, tables *catalog.Catalog) *catalog
 	return nil
 }
 
-// findKeyedTable returns the root table that input is, if their keys are the same.
+// findKeyedTable returns the root table that input is, if their keys are the same and are identified by their text.
 func findKeyedTable(input *relational.Input, tables *catalog.Catalog) *catalog.Table {
 	if input == nil {
 		return nil
 	}
 	table := tables.GetRoot(input.OID)
-	if table == nil || table.OID != input.OID || !slices.Equal(table.Key, input.KeyColumns) ||
+	if table == nil || table.OID != input.OID || !slices.Equal(table.Key, input.KeyColumns) || !hasCanonicalKeyText(table) ||
 		slices.ContainsFunc(tables.ListLeaves(table.OID), func(leaf *catalog.Table) bool { return leaf.RootOID != table.OID }) {
 		return nil
 	}

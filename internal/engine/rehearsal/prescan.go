@@ -44,14 +44,11 @@ func AnalyzeStep(ctx context.Context, connection *pgx.Conn, program *execution.P
 }
 
 func analyzeText(ctx context.Context, connection *pgx.Conn, program *execution.Program, step execution.Step) (*relational.Analysis, error) {
-	switch step.Kind {
-	case execution.StepStatement:
-		return relational.Analyze(ctx, connection, program.File.Statements[step.Index].SQL)
-	case execution.StepCheck:
-		return relational.AnalyzeCheck(ctx, connection, program.GetQuery(step).SQL)
-	default:
-		return relational.Analyze(ctx, connection, program.GetQuery(step).SQL)
+	session := relational.Session{Connection: connection, IsCreated: func(oid uint32) bool { return program.Catalog.GetTable(oid) == nil }}
+	if step.Kind == execution.StepStatement {
+		return session.Analyze(ctx, program.File.Statements[step.Index].SQL, false)
 	}
+	return session.Analyze(ctx, program.GetQuery(step).SQL, step.Kind == execution.StepCheck)
 }
 
 // startPrescans precedes the first step. connect may be nil.

@@ -162,3 +162,26 @@ func TestLiveConflicts(t *testing.T) {
 		}
 	}
 }
+
+// The probe for the residual exceeds its limit of 5 rows, so nothing records that row 20 satisfies the residual.
+func TestUpdateBesideAnUnchangedToastValueConflictsAfterAFailedProbe(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE profiles (id int PRIMARY KEY, settings jsonb, credits int, bonus int);
+		ALTER TABLE profiles ALTER settings SET STORAGE EXTERNAL;
+		INSERT INTO profiles SELECT id, jsonb_build_object('plan', 'free', 'text', repeat('x', 9000)), id, 0 FROM generate_series(1, 20) id;
+		CREATE FUNCTION get_threshold() RETURNS int LANGUAGE sql RETURN (SELECT 3 + random()::int)`)
+	for _, analyzeSQL := range []string{`SELECT`, `ANALYZE profiles`} {
+		f.commit(t, analyzeSQL)
+		for _, condition := range []string{`credits < threshold`, `credits < 3`, `credits < get_threshold()`, `credits IN (SELECT generate_series(0, threshold))`} {
+			f.commit(t, `UPDATE profiles SET credits = id`)
+			source := `DO $$ DECLARE threshold int := (SELECT 3); BEGIN UPDATE profiles SET bonus = 5 WHERE settings @> '{"plan": "free"}' AND ` + condition + `; END $$`
+			_, conflicts, err := f.sealLive(t, source, 5, func(moment int) {
+				if moment == beforeSeal {
+					f.commit(t, `UPDATE profiles SET credits = 0 WHERE id = 20`)
+				}
+			})
+			require.NoError(t, err)
+			assert.NotEmpty(t, conflicts, "%s; %s", analyzeSQL, condition)
+		}
+	}
+}

@@ -139,8 +139,8 @@ func (r *watchedRead) defersToResidual(found cause, row *rowChange) bool {
 	if found != causeAdded {
 		return false
 	}
-	// The previous version was not recorded. If the filter does not explain that, the same values fail again.
-	isUnchanged := r.Filter.IsAll() && !row.changesKey &&
+	// The previous version was not recorded. If only the residual explains that, the same values fail again.
+	isUnchanged := r.Baseline != nil && r.Baseline.CoversResidual && !row.changesKey &&
 		!slices.ContainsFunc(indexes, func(index int) bool { return index < 0 || row.New[index].Kind != changefeed.ValueUnchanged })
 	return isUnchanged || r.candidates.add(row.New, indexes)
 }

@@ -103,7 +103,14 @@ func TestWorkUnderAnExplicitLockIsNotStaged(t *testing.T) {
 	for source, isStaged := range map[string]bool{
 		`LOCK customers;` + update: false,
 		update + `LOCK customers`:  true,
-		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) INSERT INTO ledger (account_id, amount) SELECT id, 0 FROM locked`: false,
+		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) INSERT INTO ledger (account_id, amount) SELECT id, 0 FROM locked`:                                    false,
+		`UPDATE customers SET risk = risk + 1 WHERE id IN (SELECT id FROM customers FOR UPDATE)`:                                                                  true,
+		`UPDATE customers SET risk = risk + 1 WHERE id IN (SELECT id FROM accounts FOR SHARE)`:                                                                    false,
+		`CREATE TEMP TABLE target AS SELECT id FROM accounts FOR UPDATE;` + update:                                                                                false,
+		`SELECT FROM accounts WHERE id = 7 FOR UPDATE;` + update:                                                                                                  false,
+		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) UPDATE customers SET risk = risk + 1 WHERE id IN (TABLE locked)`:                                     false,
+		`DO $$ DECLARE locked_id int; BEGIN SELECT id INTO locked_id FROM accounts WHERE id = 7 FOR UPDATE; UPDATE customers SET risk = risk + locked_id; END $$`: false,
+		`SELECT pg_advisory_xact_lock(7);` + update:                                                                                                               false,
 	} {
 		restriction := f.rehearse(source).Evidence.Shadow.Restriction
 		assert.Equal(t, isStaged, restriction == nil, "%s: %v", source, restriction)

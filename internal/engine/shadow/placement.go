@@ -77,6 +77,10 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 	if isCheck {
 		analyzeSQL = relational.AnalyzeCheck
 	}
+	sql, err := removeLockingClauses(sql)
+	if err != nil {
+		return nil, err
+	}
 	analysis, err := analyzeSQL(ctx, p.connection, sql)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ type probe struct {
 	hashes []uint64
 	// sourceValues holds the distinct canonical values of the joined columns.
 	sourceValues map[string][]string
+	// isUnfiltered is true if no condition but the residual has excluded a row.
+	isUnfiltered bool
 }
 
 type queryResult struct {
@@ -188,7 +190,7 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 	for index := range keyIndexes {
 		keyIndexes[index] = index + 1
 	}
-	result, tuple := &probe{columns: columns}, make(changefeed.Tuple, len(selected))
+	result, tuple := &probe{columns: columns, isUnfiltered: rows.IsAll()}, make(changefeed.Tuple, len(selected))
 	collectors := make([]valueCollector, len(joined))
 	for index, name := range joined {
 		collectors[index] = valueCollector{
@@ -299,7 +301,7 @@ func (p *prober) attachBaseline(read *plannedRead, result *probe, failure string
 	if result == nil {
 		return
 	}
-	baseline := &footprint.Baseline{Columns: read.listValueColumns()}
+	baseline := &footprint.Baseline{Columns: read.listValueColumns(), CoversResidual: result.isUnfiltered}
 	stride := len(result.columns) + 1
 	size := result.rowCount * baseline.GetRowBytes()
 	if size > p.remainingBytes {

@@ -20,7 +20,8 @@ SELECT json_build_object(
       'is_enum', t.typtype = 'e' AND t.oid = a.atttypid,
       'is_identity', a.attidentity <> '',
       'identity_sequence', (SELECT objid::regclass::text FROM pg_depend WHERE a.attidentity <> '' AND classid = 'pg_class'::regclass
-        AND refclassid = 'pg_class'::regclass AND refobjid = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND deptype = 'i' AND refobjsubid > 0 LIMIT 1),
+        AND refclassid = 'pg_class'::regclass AND refobjid = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND deptype = 'i'
+        AND refobjsubid = (SELECT attnum FROM pg_attribute WHERE attrelid = refobjid AND attname = a.attname)),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation),
       'domain_checks', ARRAY(SELECT pg_get_expr(conbin, 0) FROM pg_constraint
         WHERE t.oid <> a.atttypid AND contypid > 0 AND contype = 'c' AND pg_basetype(contypid) = t.oid),
@@ -80,4 +81,8 @@ SELECT json_build_object(
           UNION ALL SELECT indexprs, indrelid FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE tree))
           UNION ALL SELECT indpred, indrelid FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE tree))
           UNION ALL SELECT partexprs, partrelid FROM pg_partitioned_table WHERE partrelid = ANY (ARRAY(TABLE tree))) stored (tree, owner_oid)
-    WHERE tree IS NOT NULL))
+    WHERE tree IS NOT NULL
+    -- The NOT NULL constraints that the root does not have.
+    UNION SELECT format('ROW(%I IS NOT NULL)', member.attname) FROM pg_attribute member
+    JOIN pg_attribute root ON root.attrelid = coalesce(pg_partition_root(table_oid)::oid, table_oid) AND root.attname = member.attname
+    WHERE member.attrelid = ANY (ARRAY(TABLE tree)) AND member.attnotnull AND NOT root.attnotnull))

@@ -93,6 +93,15 @@ func (t *Tracer) QueueDeferredTriggers(batch *pgx.Batch) {
 	}
 }
 
+// QueueConstraintCheck must precede pgland.check_deferred_constraints in batch. The triggers
+// that its EXCEPTION clause rolls back run again later.
+func (t *Tracer) QueueConstraintCheck(batch *pgx.Batch) {
+	if t != nil {
+		t.QueueDeferredTriggers(batch)
+		t.recorder.QueueDiscardingSubtransaction(batch)
+	}
+}
+
 // QueueStop must follow the last step in batch.
 func (t *Tracer) QueueStop(batch *pgx.Batch) {
 	if t != nil {

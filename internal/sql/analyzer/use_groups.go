@@ -46,7 +46,8 @@ func (a *analyzer) listUseGroups() []footprint.UseGroup {
 	}
 	for _, current := range a.accesses {
 		if current.kind != accessNone {
-			result.addUse(current, footprint.TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), Columns: current.listUsedColumns()}, current.getLiteralFilter())
+			use := footprint.TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), HasLockingClause: current.hasLockingClause, Columns: current.listUsedColumns()}
+			result.addUse(current, use, current.getLiteralFilter())
 		}
 	}
 	for _, current := range a.writes {

@@ -24,6 +24,8 @@ type Baseline struct {
 	// Rows holds one record per row, ordered by its first field: the hash of
 	// the key, then one hash for each of Columns.
 	Rows []byte `json:"rows,omitempty"`
+	// CoversResidual is true if Rows has every row of the table that satisfied the read's [Residual].
+	CoversResidual bool `json:"-"`
 }
 
 // BaselineRow is one record of [Baseline.Rows].

@@ -125,16 +125,29 @@ var (
 // temporary tables that it reads. Like [Bind], Analyze leaves a transaction as it was.
 // The error is an [*UnsupportedError] if the statement cannot be lowered.
 func Analyze(ctx context.Context, connection *pgx.Conn, sql string) (*Analysis, error) {
-	return (&analyzer{connection: connection, result: &Analysis{}}).run(ctx, sql)
+	return Session{Connection: connection}.Analyze(ctx, sql, false)
 }
 
 // AnalyzeCheck is [Analyze] for a query of which it matters only whether it returns a row.
 func AnalyzeCheck(ctx context.Context, connection *pgx.Conn, sql string) (*Analysis, error) {
-	return (&analyzer{connection: connection, result: &Analysis{IsCheck: true}}).run(ctx, sql)
+	return Session{Connection: connection}.Analyze(ctx, sql, true)
+}
+
+// Session is a connection whose open transaction can have created permanent tables, which no other session sees.
+type Session struct {
+	Connection *pgx.Conn
+	// IsCreated reports whether the table oid is newer than that transaction. nil means that none is.
+	IsCreated func(oid uint32) bool
+}
+
+// Analyze is [AnalyzeCheck] if isCheck, and otherwise [Analyze]. A created table has the kind [InputTemporary].
+func (s Session) Analyze(ctx context.Context, sql string, isCheck bool) (*Analysis, error) {
+	return (&analyzer{connection: s.Connection, isCreated: s.IsCreated, result: &Analysis{IsCheck: isCheck}}).run(ctx, sql)
 }
 
 type analyzer struct {
 	connection *pgx.Conn
+	isCreated  func(oid uint32) bool
 	result     *Analysis
 	// describedOIDs lists the relations in result, with the views that stand for row images.
 	describedOIDs []uint32
@@ -145,7 +158,7 @@ func (a *analyzer) run(ctx context.Context, sql string) (*Analysis, error) {
 	err := a.analyzeStatement(ctx, sql, true)
 	_, isUnsupported := errors.AsType[*UnsupportedError](err)
 	if isUnsupported && len(a.result.InlinedFunctionOIDs) > 0 { // A call can have a rule that its query lacks.
-		a = &analyzer{connection: a.connection, result: &Analysis{IsCheck: isCheck}}
+		a = &analyzer{connection: a.connection, isCreated: a.isCreated, result: &Analysis{IsCheck: isCheck}}
 		err = a.analyzeStatement(ctx, sql, false)
 	}
 	if err != nil {
@@ -329,6 +342,9 @@ func (a *analyzer) describeRelation(ctx context.Context, oid uint32) (*relation,
 	err := a.queryCatalog(ctx, described, relationQuery, oid)
 	if err != nil {
 		return nil, err
+	}
+	if described.Schema != "pg_temp" && (a.isCreated == nil || !a.isCreated(oid)) {
+		described.Kind = InputTable
 	}
 	var types []*dataType
 	err = a.queryCatalog(ctx, &types, typesQuery, slices.Concat(mapSlice(described.Columns, func(column attribute) []uint32 { return column.TypeOIDs })...))

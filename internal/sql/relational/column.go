@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -204,11 +205,20 @@ func listNames(columns []*column) []string {
 	return mapSlice(columns, func(column *column) string { return column.name })
 }
 
+// textFormatsByType has the expressions that print a value as the change feed and the capture
+// triggers do, whatever TimeZone and bytea_output are.
+var textFormatsByType = map[string]string{
+	"pg_catalog.bytea": `pg_catalog.concat(pg_catalog.chr(92), 'x', pg_catalog.encode(%s, 'hex'))`,
+	"pg_catalog.timestamptz": `pg_catalog.replace(pg_catalog.replace(pg_catalog.concat(pg_catalog.timezone('UTC'::pg_catalog.text, %s), '+00'), ` +
+		`' BC+00', '+00 BC'), 'infinity+00', 'infinity')`,
+}
+
 // listTextValues returns expressions for the columns as their types' output
 // functions print them. A cast to text would differ for character(n).
 func listTextValues(columns []*column) []string {
 	return mapSlice(columns, func(column *column) string {
-		return fmt.Sprintf("CASE WHEN %[1]s IS DISTINCT FROM NULL THEN pg_catalog.concat(%[1]s) END COLLATE pg_catalog.\"C\"", column.name)
+		text := fmt.Sprintf(cmp.Or(textFormatsByType[column.dataType.Name], "pg_catalog.concat(%s)"), column.name)
+		return fmt.Sprintf(`CASE WHEN %s IS DISTINCT FROM NULL THEN %s END COLLATE pg_catalog."C"`, column.name, text)
 	})
 }
 

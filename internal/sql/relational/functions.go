@@ -116,6 +116,12 @@ func (f Function) listUsedNames() (names, relationNames []string) {
 	return names, relationNames
 }
 
+type reachableFunction struct {
+	Function
+	// isFoldable is true if the function or one of its callers is IMMUTABLE. A cached plan can then keep its result.
+	isFoldable bool
+}
+
 func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 	if slices.Contains(a.result.Functions, function) {
 		return nil
@@ -126,11 +132,11 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 		return nil
 	}
 	var relationNames []string
-	reachable := []Function{function}
+	reachable := []reachableFunction{{function, function.Volatility == "i"}}
 	for index := 0; index < len(reachable); index++ {
 		names, readNames := reachable[index].listUsedNames()
 		// A VOLATILE function reads in a snapshot of its own, and so not in the state that a view evaluates.
-		if names == nil || len(readNames) > 0 && reachable[index].Volatility == "v" {
+		if names == nil || len(readNames) > 0 && (reachable[index].Volatility == "v" || reachable[index].isFoldable) {
 			return nil
 		}
 		relationNames = append(relationNames, readNames...)
@@ -144,7 +150,12 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 		if err != nil {
 			return err
 		}
-		reachable = append(reachable, filterSlice(callees, func(callee Function) bool { return !callee.isPure() && !slices.Contains(reachable, callee) })...)
+		for _, callee := range callees {
+			called := reachableFunction{callee, reachable[index].isFoldable || callee.Volatility == "i"}
+			if !callee.isPure() && !slices.Contains(reachable, called) {
+				reachable = append(reachable, called)
+			}
+		}
 	}
 	return a.addFunctionTables(ctx, function, relationNames)
 }

@@ -84,6 +84,7 @@ func (s *scope) lowerTable(table *pg.RangeVar) relationPlan {
 	case described.Definition != "":
 		view := &scope{lowerer: s.lowerer, isInView: true}
 		query := mustParse(described.Definition)
+		rejectOmittedFields(query)
 		s.lowerer.statements = append(s.lowerer.statements, query)
 		return view.lowerRelation(query.GetSelectStmt())
 	}

@@ -57,7 +57,6 @@ func (l *lowerer) project(source operator, names []string, values []expression) 
 	return relationPlan{plan: newProject(&l.columns, source, definitions), names: names, columns: listDefinedColumns(definitions)}
 }
 
-// lowerQuery ignores FOR UPDATE, which changes no result of a transaction that runs alone.
 func (s *scope) lowerQuery(query *pg.SelectStmt) queryPlan {
 	hasGroupingSets := slices.ContainsFunc(query.GroupClause, func(node *pg.Node) bool { return node.GetGroupingSet() != nil })
 	if hasGroupingSets || len(query.ValuesLists) > 0 {

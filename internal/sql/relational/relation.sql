@@ -18,7 +18,7 @@ SELECT json_build_object(
   'bound_name', c.relname,
   'name', format('%I.%I', names.schema_name, c.relname),
   'source', format('%I.%I', names.schema_name, c.relname),
-  -- The lock shows that this transaction has created the table, so that no other session sees it.
+  -- A transaction has this lock on each table that it has created. describeRelation excludes the other locked tables.
   'kind', CASE WHEN c.relpersistence = 't'
     OR c.oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN 'temporary' ELSE 'table' END,
   'leaf_oids', ARRAY(SELECT oid::bigint FROM members WHERE relkind <> 'p' ORDER BY 1),

@@ -89,6 +89,10 @@ func (f *fromItem) findColumn(name string) expression {
 		return f.values[index]
 	}
 	if f.scan != nil && f.scan.input.relation.findColumn(name) >= len(f.names) {
+		// VACUUM FULL and CLUSTER change ctid, and the change feed does not report that.
+		if name != "tableoid" {
+			reject("the system column %s", name)
+		}
 		return expression{f.scan.findColumns([]string{name})[0]}
 	}
 	return nil

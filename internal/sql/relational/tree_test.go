@@ -109,6 +109,8 @@ func TestAnalyzeNamesWhatItCannotFollow(t *testing.T) {
 		`SELECT id FROM accounts TABLESAMPLE SYSTEM (1)`:                       "TABLESAMPLE",
 		`SELECT id FROM accounts WHERE is_expired(updated_at)`:                 "function is_expired",
 		`SELECT count(*) FROM (SELECT assert_positive(balance) FROM accounts)`: "function assert_positive",
+		`SELECT id FROM accounts FOR SHARE`:                                    "locking clause",
+		`SELECT max(ctid) FROM accounts`:                                       "system column ctid",
 		`SELECT id FROM sessions`:                                              "unlogged",
 		`SELECT id FROM notes`:                                                 "policy",
 		`SELECT last_value FROM ledger_id_seq`:                                 "sequence",

@@ -35,8 +35,8 @@ type valueIndex struct {
 	// maxKeyCount limits the result of a lookup.
 	maxKeyCount int
 
-	// mutex protects keys, which copies of a State share. keys is nil if the
-	// expressions have types whose equality is not that of their text.
+	// mutex protects keys, which copies of a State share. keys is nil if they are incomplete,
+	// or if the expressions have types whose equality is not that of their text.
 	mutex sync.Mutex
 	keys  map[uint64][]Row
 }
@@ -110,6 +110,12 @@ func (x *valueIndex) add(rows []Row) {
 			x.keys[hash] = append(x.keys[hash], row[len(values):])
 		}
 	}
+}
+
+func (x *valueIndex) discardKeys() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.keys = nil
 }
 
 // findKeys returns a superset of the keys of the rows that have one of values.
@@ -206,9 +212,28 @@ func (t *transition) getIndex(source *scan, values []string) *valueIndex {
 
 // queueIndexEntries adds all entries of the state at side to index.
 func (t *transition) queueIndexEntries(pending *pendingReads, index *valueIndex, side int) {
-	for _, query := range index.listQueries(t.states[side]) {
+	queries := index.listQueries(t.states[side])
+	if len(queries) == 1 {
+		pending.add(side, queries[0], index.add)
+		return
+	}
+	// VACUUM FULL or CLUSTER between two queries moves rows into the pages that have been read.
+	fileNodeQuery := newFileNodeQuery(index.scan.input.LeafOIDs)
+	var initialFileNodes []Row
+	pending.add(side, fileNodeQuery, func(rows []Row) { initialFileNodes = rows })
+	for _, query := range queries {
 		pending.add(side, query, index.add)
 	}
+	pending.add(side, fileNodeQuery, func(rows []Row) {
+		if len(listDifferentRows(initialFileNodes, rows)) > 0 {
+			index.discardKeys()
+		}
+	})
+}
+
+func newFileNodeQuery(tableOIDs []uint32) Query {
+	oids := joinList(mapSlice(tableOIDs, func(oid uint32) string { return fmt.Sprint(oid) }))
+	return Query{SQL: "SELECT pg_catalog.pg_relation_filenode(pg_catalog.unnest('{" + oids + "}'::pg_catalog.oid[]))::pg_catalog.text", ColumnCount: 1}
 }
 
 // queueIndexUpdates adds the entries that index lacks in the later state. It reads later batches at once.

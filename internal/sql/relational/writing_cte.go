@@ -60,6 +60,8 @@ func (l *lowerer) lowerPart(earlier *pg.WithClause, part *pg.Node) (plan *statem
 		reject("WITH RECURSIVE beside a writing common table expression")
 	}
 	plan = (&scope{lowerer: l}).addCommonTables(earlier).lowerStatement(part)
+	rejectOmittedFields(earlier)
+	rejectOmittedFields(part)
 	if plan.target != nil && !plan.isMerge && len(earlier.GetCtes()) == 0 {
 		plan.prefix, plan.suffix, plan.targetAlias = splitAtCondition(part)
 	}

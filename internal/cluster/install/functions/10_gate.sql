@@ -78,7 +78,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.has_gate_trigger(target regclass) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = target AND tgname = 'pgland_pass_gate' AND tgenabled = 'A');
 
--- Follows each shared lock on the gate, and waits while a landing has closed the barrier (40_barrier.sql).
+-- Precedes and follows a customer's shared lock on the gate, and waits while a landing has closed the barrier (40_barrier.sql).
 -- pg_indexes_size locks its argument, and releases the lock before it returns. The result is 0.
 CREATE OR REPLACE FUNCTION pgland.pass_barrier() RETURNS bigint LANGUAGE sql
 RETURN pg_catalog.pg_indexes_size('pgland.barrier');
@@ -96,6 +96,7 @@ BEGIN
       RETURN NEW;
     END IF;
   END IF;
+  unused_result := pgland.pass_barrier();
   LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
   unused_result := pgland.pass_barrier();
   RETURN NEW;
@@ -145,8 +146,9 @@ BEGIN
       -- A security-restricted operation cannot queue a deferred event. Logical replication applies
       -- rows in one, and maintenance commands evaluate index expressions in one, with that search_path.
       IF pgland.is_apply_worker_when_planned() OR pgland.is_security_restricted() THEN
-        LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
         IF pgland.pass_barrier() IS NULL THEN END IF; -- PERFORM would set FOUND.
+        LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
+        IF pgland.pass_barrier() IS NULL THEN END IF;
       ELSE
         DELETE FROM ONLY pgland.gate_tickets WHERE false;
       END IF;

@@ -1,7 +1,8 @@
 -- The commit barrier, which stops commits without waiting for their replication. See internal/engine/landing/barrier.go.
 --
 -- A customer locks the gate, and then calls pgland.pass_barrier. So each transaction that can commit while
--- the barrier is closed was already a holder of the gate.
+-- the barrier is closed was already a holder of the gate. A holder that waits for the barrier can catch a
+-- lock timeout and commit, so it fails the closing. That is rare, because customers also pass the barrier before the gate.
 
 -- Returns once each such transaction has ended, or has flushed its commit or prepare record.
 -- The caller's statement_timeout limits the wait.
@@ -11,6 +12,7 @@ SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   pending_pids integer[];
+  has_waiter boolean;
   poll_count integer := 0;
 BEGIN
   PERFORM pgland.require_secret(secret);
@@ -20,11 +22,14 @@ BEGIN
     RAISE 'the gate was not armed' USING ERRCODE = 'lock_not_available';
   END IF;
   LOOP
-    pending_pids := ARRAY(
-      SELECT pid FROM pg_locks
+    SELECT coalesce(array_agg(pid), '{}'), bool_or(is_waiting) INTO pending_pids, has_waiter FROM (
+      SELECT pid, bool_or(NOT granted AND relation = 'pgland.barrier'::regclass) AS is_waiting FROM pg_locks
       WHERE database = database_oid AND relation IN ('pgland.gate'::regclass, 'pgland.barrier'::regclass)
         AND pid <> pg_backend_pid() AND (pending_pids IS NULL OR pid = ANY (pending_pids))
-      GROUP BY pid HAVING bool_and(granted));
+      GROUP BY pid HAVING bool_or(granted AND relation = 'pgland.gate'::regclass)) holders;
+    IF has_waiter THEN
+      RAISE 'a holder of the gate waits for the barrier' USING ERRCODE = 'lock_not_available';
+    END IF;
     PERFORM pg_stat_clear_snapshot();
     pending_pids := ARRAY(SELECT pid FROM unnest(pending_pids) pid WHERE pid NOT IN (SELECT a.pid FROM pg_stat_get_activity(NULL) a WHERE wait_event = 'SyncRep'));
     EXIT WHEN pending_pids = '{}';

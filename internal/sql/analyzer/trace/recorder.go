@@ -81,6 +81,8 @@ type interval struct {
 	initial    counters
 	labels     []int
 	scanCounts map[*Scan]int64
+	// discardingCount is the number of calls of QueueDiscardingSubtransaction.
+	discardingCount int
 }
 
 // counters is the result of pgland.get_trace_counters.
@@ -141,6 +143,18 @@ func (r *Recorder) queueStart(batch *pgx.Batch) {
 	batch.Queue(`SELECT pgland.set_tracing($1, true)`, r.secret)
 }
 
+// QueueDiscardingSubtransaction announces that the current step starts one subtransaction
+// of pgland's own, after whose error nothing depends on what it has read.
+func (r *Recorder) QueueDiscardingSubtransaction(batch *pgx.Batch) {
+	if r.openBatch != batch {
+		return
+	}
+	batch.Queue(`SELECT`).Exec(func(pgconn.CommandTag) error {
+		r.step.discardingCount++
+		return nil
+	})
+}
+
 // QueueStop ends the tracing that QueueStep has started in batch, if any.
 func (r *Recorder) QueueStop(batch *pgx.Batch) {
 	if r.openBatch != batch {
@@ -187,7 +201,7 @@ func (r *Recorder) addInterval(finished *interval, final counters) {
 	for oid, count := range final.UncapturedWriteCounts {
 		r.UndoneWriteCounts[oid] += count - initial.UncapturedWriteCounts[oid]
 	}
-	subtransactionCount := final.subtransactionID - initial.subtransactionID - ownSubtransactionCount
+	subtransactionCount := final.subtransactionID - initial.subtransactionID - ownSubtransactionCount - finished.discardingCount
 	r.SubtransactionCount += subtransactionCount
 	if subtransactionCount < 0 || subtransactionCount > 0 && !r.countsScans {
 		r.Failure = "the subtransactions cannot be accounted for"

@@ -1,0 +1,13 @@
+# A view kept the old result of an IMMUTABLE function
+
+Found by an independent model tester.
+
+**Symptom.** A check called a function that compares with an `IMMUTABLE` function that reads a table. That table changed during the landing, the check became false, and the landing committed.
+
+**Cause.** PL/pgSQL folded the call into a cached plan in the sessions that maintain the view.
+
+**Fix.** A view evaluates no function that can reach a table through an `IMMUTABLE` one.
+
+**Cost.** Such a step runs as written, and is validated by its footprint. It was not measured.
+
+**Tests.** `TestSlowCheckReadsTheTablesOfAnImmutableFunction` in internal/engine/landing.
