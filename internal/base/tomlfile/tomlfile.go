@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -40,10 +41,49 @@ func Load(path string, target any) error {
 		line, _ := decodeError.Position()
 		return fmt.Errorf("%s:%d: %s", path, line, describeDecodeError(decodeError))
 	}
+	var document map[string]any
+	if err == nil {
+		err = toml.Unmarshal(content, &document)
+	}
+	if err == nil {
+		err = requireExactKeys(document, reflect.TypeOf(target), "")
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// requireExactKeys rejects a key in value that matches a field of targetType only in another letter case.
+// The decoder accepts it, and lets it replace the values that the exact key has given. prefix is the path of value.
+func requireExactKeys(value any, targetType reflect.Type, prefix string) (err error) {
+	table, _ := value.(map[string]any)
+	switch targetType.Kind() {
+	case reflect.Pointer:
+		return requireExactKeys(value, targetType.Elem(), prefix)
+	case reflect.Slice:
+		elements, _ := value.([]any)
+		for _, element := range elements {
+			err = errors.Join(err, requireExactKeys(element, targetType.Elem(), prefix))
+		}
+	case reflect.Map:
+		for key, element := range table {
+			err = errors.Join(err, requireExactKeys(element, targetType.Elem(), prefix+key+"."))
+		}
+	case reflect.Struct:
+		for _, field := range reflect.VisibleFields(targetType) {
+			name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			for key, element := range table {
+				if key == name {
+					err = errors.Join(err, requireExactKeys(element, field.Type, prefix+key+"."))
+				} else if strings.EqualFold(key, name) {
+					err = errors.Join(err, fmt.Errorf("unknown key %q: write %q", prefix+key, name))
+				}
+			}
+		}
+	default:
+	}
+	return err
 }
 
 // describeDecodeError replaces the decoder's messages that name a Go field instead

@@ -19,6 +19,11 @@ type settings struct {
 	Section struct {
 		Timeout duration.Duration `toml:"timeout"`
 	} `toml:"section"`
+	Items []struct {
+		Labels map[string]struct {
+			Text string `toml:"text"`
+		} `toml:"labels"`
+	} `toml:"item"`
 }
 
 func loadContent(t *testing.T, content string) (settings, error) {
@@ -42,6 +47,21 @@ func TestDurationCanBeInDays(t *testing.T) {
 	loaded, err := loadContent(t, "[section]\ntimeout = '7d'")
 	require.NoError(t, err)
 	assert.Equal(t, 168*time.Hour, loaded.Section.Timeout.Duration())
+}
+
+func TestKeyInAnotherLetterCaseIsAnError(t *testing.T) {
+	t.Parallel()
+	for content, expected := range map[string]string{
+		"[[item]]\n[[Item]]":                      `unknown key "Item": write "item"`,
+		"name = 'a'\nNAME = 'b'":                  `unknown key "NAME"`,
+		"section = {Timeout = '1s'}":              `unknown key "section.Timeout"`,
+		"[[item]]\n[item.labels.Any]\nText = 'a'": `unknown key "item.labels.Any.Text"`,
+	} {
+		_, err := loadContent(t, content)
+		assert.ErrorContains(t, err, expected)
+	}
+	_, err := loadContent(t, "[[item]]\nlabels = {Any = {text = 'a'}, any = {text = 'b'}}")
+	assert.NoError(t, err)
 }
 
 func TestLoadNamesTheLineOfEveryError(t *testing.T) {

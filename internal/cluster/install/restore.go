@@ -65,6 +65,9 @@ func adoptRestoredDatabase(ctx context.Context, transaction pgx.Tx, isDeclared b
 		Message: "the database was restored, upgraded or copied while the proposal was open",
 		Hint:    "The original database may have landed it and sent its effects, and the landed parts of a series remain. Submit only what is missing.",
 	}
+	if _, err := transaction.Exec(ctx, `SELECT pgland.rebind_policy_tables()`); err != nil {
+		return nil, fmt.Errorf("bind the requirements and windows to the restored tables: %w", err)
+	}
 	adoption := Adoption{Cause: cause}
 	err = transaction.QueryRow(ctx, `
 		WITH proposals AS (

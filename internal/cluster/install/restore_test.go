@@ -78,6 +78,29 @@ func TestRestoreOverTheOriginalIsDetected(t *testing.T) {
 	assert.Nil(t, database.Install(t).Adoption)
 }
 
+func TestPoliciesFollowTheirTablesThroughADump(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE SCHEMA bank; CREATE TABLE ledger (id int); CREATE TABLE bank.fees (id int);
+		CREATE TABLE payments (id int); CREATE TABLE old_payments () INHERITS (payments); CREATE TABLE notes (id int)`)
+	const tablesSQL = `'{public.ledger, bank.fees, public.payments}', '{ledger, bank.fees, payments}'::regclass[]::oid[]`
+	database.Exec(t, `INSERT INTO pgland.approval_requirements VALUES ('money', `+tablesSQL+`, 0, 2);
+		INSERT INTO pgland.landing_windows VALUES ('money', `+tablesSQL+`, '{mon}', '10:00', '11:00', 'UTC');
+		ALTER TABLE ledger RENAME TO journal; ALTER SCHEMA bank RENAME TO treasury`)
+	for _, renameSQL := range []string{`SELECT`, `ALTER TABLE journal RENAME TO entries`} {
+		database.Exec(t, renameSQL)
+		dumpPath := filepath.Join(t.TempDir(), "dump")
+		runProgram(t, database.Database, "pg_dump", "--format=custom", "--file", dumpPath)
+		runProgram(t, database.Database, "pg_restore", "--clean", "--if-exists", "--single-transaction", dumpPath)
+		require.NotNil(t, database.Install(t).Adoption)
+		for _, policyTable := range []string{"approval_requirements", "landing_windows"} {
+			names := pgtest.QueryValue[[]string](t, database.Connect(t), `SELECT pgland.add_current_names(tables, table_oids) FROM pgland.`+policyTable)
+			ledgerName := pgtest.QueryValue[string](t, database.Connect(t), `SELECT 'public.' || coalesce(to_regclass('journal'), to_regclass('entries'))`)
+			assert.Subset(t, names, []string{ledgerName, "treasury.fees", "public.old_payments"}, policyTable)
+			assert.NotContains(t, names, "public.notes", policyTable)
+		}
+	}
+}
+
 func TestAllTablesPublicationNeedsConsent(t *testing.T) {
 	t.Parallel()
 	node := pgtest.NewCluster(t, 0).Primary

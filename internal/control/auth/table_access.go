@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
@@ -15,14 +16,22 @@ type TableAccess struct {
 	IsComplete bool `json:"is_complete"`
 	// ColumnNumbers has the attnum of each column that the viewer can read, by its name.
 	ColumnNumbers map[string]int `json:"column_numbers"`
+	// DroppedNumbers has the attnums of the dropped columns. It is nil unless IsComplete, and after the restore of a dump, which renumbers columns.
+	DroppedNumbers []int `json:"dropped_numbers"`
 }
 
 // ListHiddenColumns returns those of the stored columns that the viewer cannot read. numbers has their attnums, or is
-// empty. A column must have kept both its name and its number, because another can take either of them.
+// empty. With a grant by column, it must have kept both its name and its number, because another can take either of them.
+// No grant covers a dropped column.
 func (a TableAccess) ListHiddenColumns(columns []string, numbers []int) (hiddenColumns []string) {
 	for index, column := range columns {
-		number, isGranted := a.ColumnNumbers[column]
-		if !a.IsComplete && (!isGranted || index >= len(numbers) || numbers[index] != number) {
+		number, isReadable := a.ColumnNumbers[column]
+		if !a.IsComplete {
+			isReadable = isReadable && index < len(numbers) && numbers[index] == number
+		} else if a.DroppedNumbers != nil && index < len(numbers) {
+			isReadable = !slices.Contains(a.DroppedNumbers, numbers[index])
+		}
+		if !isReadable {
 			hiddenColumns = append(hiddenColumns, column)
 		}
 	}

@@ -135,6 +135,33 @@ func TestTableWithTheSameNameRevealsNoEarlierRows(t *testing.T) {
 	assert.Equal(t, 2, countSamples())
 }
 
+func TestReaderOfAWholeTableSeesNoValueOfADroppedColumn(t *testing.T) {
+	t.Parallel()
+	const restoreSQL = `; UPDATE pgland.rehearsals SET report = jsonb_set(report, '{database_identity}', '"other"')`
+	for name, test := range map[string]struct {
+		sql       string
+		isVisible bool
+	}{
+		"renamed":              {`ALTER TABLE cards RENAME card TO number`, true},
+		"restored":             {`SELECT` + restoreSQL, true},
+		"dropped":              {`ALTER TABLE cards DROP card`, false},
+		"replaced":             {`ALTER TABLE cards DROP card, ADD card text`, false},
+		"dropped and restored": {`DROP TABLE cards; SET ROLE app; CREATE TABLE cards (id int, note text); RESET ROLE` + restoreSQL, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.Exec(t, `SET ROLE app; CREATE TABLE cards (id int, card text)`)
+			id := f.storeVerdict(t, nil)
+			f.Exec(t, `UPDATE pgland.rehearsals SET report = jsonb_set(report - 'database_identity', '{result,tables,0}',
+				report #> '{result,tables,0}' || '{"table": "public.cards", "columns": ["id", "card"], "column_numbers": [1, 2]}');`+test.sql)
+			proposal, err := f.client.GetProposal(t.Context(), id)
+			require.NoError(t, err)
+			assert.Equal(t, test.isVisible, proposal.Rehearsal.Result.Tables[0].Samples[0].Before["card"] != nil)
+		})
+	}
+}
+
 func TestRefusalRevealsNoValueOfATableThatAnEarlierRehearsalRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -116,7 +116,11 @@ func (a *API) serveCall(ctx huma.Context, next func(huma.Context)) {
 	startedAt := time.Now()
 	current := &call{}
 	var status int
-	if current.err = a.authenticateCall(ctx, current); current.err != nil {
+	current.err = a.authenticateCall(ctx, current)
+	if current.err == nil {
+		current.err = validateQuery(ctx)
+	}
+	if current.err != nil {
 		_, writer := humago.Unwrap(ctx)
 		problem := convertError(current.err)
 		writeProblem(writer, problem)
@@ -126,6 +130,21 @@ func (a *API) serveCall(ctx huma.Context, next func(huma.Context)) {
 		status = ctx.Status()
 	}
 	a.recordCall(ctx, current, status, time.Since(startedAt))
+}
+
+// validateQuery rejects what huma would skip: a pair that cannot be decoded, and further values of a parameter that takes one.
+func validateQuery(ctx huma.Context) error {
+	query, err := url.ParseQuery(ctx.URL().RawQuery)
+	if err != nil {
+		return newProblem(model.ErrorInvalidRequest, "the query string is malformed (%v): percent-encode each parameter's value", err)
+	}
+	for _, parameter := range ctx.Operation().Parameters {
+		valueCount := len(query[parameter.Name])
+		if parameter.In == "query" && valueCount > 1 && (parameter.Explode == nil || !*parameter.Explode) {
+			return newProblem(model.ErrorInvalidRequest, "the parameter %s is given %d times, expected once", parameter.Name, valueCount)
+		}
+	}
+	return nil
 }
 
 func (a *API) authenticateCall(ctx huma.Context, current *call) (err error) {

@@ -53,6 +53,9 @@ func TestMalformedRequestsAreClientErrors(t *testing.T) {
 	}{
 		"POST /v1/proposals":                                            {http.StatusBadRequest, "Idempotency-Key"},
 		"POST /v1/proposals?lnad=true":                                  {http.StatusBadRequest, "lnad"},
+		"POST /v1/proposals?change=credit-10%":                          {http.StatusBadRequest, "percent-encode"},
+		"POST /v1/proposals?land=true;change=credit":                    {http.StatusBadRequest, "percent-encode"},
+		"POST /v1/proposals?change=first&change=second":                 {http.StatusBadRequest, "change is given 2 times"},
 		"GET /v1/proposals?state=done":                                  {http.StatusBadRequest, `"state is \"done\": expected value to be one of`},
 		"GET /v1/v1/proposals":                                          {http.StatusNotFound, `"invalid_request","detail":"the API has no operation GET`},
 		"DELETE /v1/proposals/aaaaaaaaaaaa":                             {http.StatusNotFound, `"invalid_request","detail":"the API has no operation DELETE`},

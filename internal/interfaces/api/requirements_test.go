@@ -76,6 +76,24 @@ func TestRequirementMatchesWhatTheLandingMayWrite(t *testing.T) {
 	assert.True(t, inherited.NeedsApproval())
 }
 
+func TestRequirementCountsTheDriftMaximumOfEachChildAndDataChange(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	f.Exec(t, `CREATE TABLE ledger (id int PRIMARY KEY); INSERT INTO pgland.approval_policy (is_required) VALUES (false)`)
+	f.setRequirement(t, approval.Requirement{Tables: []string{"ledger"}, MinRows: 10})
+	proposal := f.rehearse(t, client.Submission{Source: "-- pgland:drift max 2\n" + validSource}, newResult(1))
+	needsApproval := func() bool {
+		current, err := f.client.GetProposal(t.Context(), proposal.ID)
+		require.NoError(t, err)
+		return current.NeedsApproval()
+	}
+	require.False(t, needsApproval())
+	f.Exec(t, `CREATE TABLE old_ledger () INHERITS (ledger)`)
+	assert.True(t, needsApproval(), "with a child")
+	f.Exec(t, `DROP TABLE old_ledger; UPDATE pgland.proposals SET is_migration = true`)
+	assert.True(t, needsApproval(), "as a migration")
+}
+
 func TestRequirementCountsEachPersonOnceAndOverridesRules(t *testing.T) {
 	t.Parallel()
 	f := newReviewFixture(t)

@@ -81,6 +81,8 @@ type rowLog struct {
 	stage  model.Stage
 	tables []string
 	writes []rowlog.Write
+	// accessByTable is by the table's qualified name.
+	accessByTable map[string]auth.TableAccess
 }
 
 // readRowLog marks the tables and the columns that the principal cannot read.
@@ -115,9 +117,9 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 		log.tables = append(log.tables, table.Table)
 	}
 	accesses, err := c.principal.ListTableAccess(ctx, c.Pool, &proposal, tables)
-	accessByTable := map[string]auth.TableAccess{}
+	log.accessByTable = map[string]auth.TableAccess{}
 	for index, access := range accesses {
-		accessByTable[log.tables[index]] = access
+		log.accessByTable[log.tables[index]] = access
 	}
 	isMarked := map[*rowlog.Table]bool{}
 	for _, write := range log.writes {
@@ -126,18 +128,18 @@ func (c *call) readRowLog(ctx context.Context, proposal model.Proposal) (log row
 			continue
 		}
 		isMarked[table] = true
-		access := accessByTable[table.Name]
+		access := log.accessByTable[table.Name]
 		table.HiddenColumns = access.ListHiddenColumns(table.Columns, table.ColumnNumbers)
 		table.IsReadable = table.IsReadable && (access.IsComplete || len(table.HiddenColumns) < len(table.Columns))
 	}
 	return log, err
 }
 
-// removePartlyReadableRows empties the records of each table of which the principal cannot read all columns.
+// removePartlyReadableRows empties the records of each table of which the principal cannot read all present columns.
 func (l rowLog) removePartlyReadableRows() {
 	for index := range l.writes {
 		write := &l.writes[index]
-		write.Table.IsReadable = write.Table.IsReadable && len(write.Table.HiddenColumns) == 0
+		write.Table.IsReadable = write.Table.IsReadable && (len(write.Table.HiddenColumns) == 0 || l.accessByTable[write.Table.Name].IsComplete)
 		for _, record := range []**string{&write.Before, &write.After} {
 			if *record != nil && !write.Table.IsReadable {
 				*record = new("")

@@ -76,20 +76,22 @@ BEGIN
       AND ('*' = ANY (r.destinations) OR r.destinations @> landing.destinations));
 END $$;
 
--- Adds to a policy's table_names those under which writes to table_oids are now counted. A child in plain inheritance is counted under its own.
+-- Adds to a policy's table_names those under which writes to those tables and to table_oids are now counted. A child in plain inheritance is counted under its own.
 CREATE OR REPLACE FUNCTION pgland.add_current_names(table_names text[], table_oids oid[]) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
   RETURN table_names || ARRAY(
     WITH RECURSIVE covered (oid) AS (
-      SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid) FROM unnest(table_oids) table_oid
+      SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid)
+      FROM unnest(table_oids || ARRAY(SELECT pgland.find_table_oid(unnest(array_remove(table_names, '*'))))) table_oid
       UNION
       SELECT inhrelid FROM covered JOIN pg_class parent USING (oid) JOIN pg_inherits ON inhparent = parent.oid WHERE relkind = 'r')
     SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid = ANY (ARRAY(TABLE covered)));
 END $$;
 
--- The requirements that match what the proposal's landing may write. With "drift max N", that is N rows per operation in any table.
+-- The requirements that match what the proposal's landing may write. With "drift max N", that is N rows per operation in any table,
+-- including each child, and for each of a migration's data changes, whose number is not stored.
 -- A migration can write a table under another name, so if it alters one of a requirement's tables, its writes to all that it alters count.
 CREATE OR REPLACE FUNCTION pgland.list_matching_requirements(proposal text) RETURNS SETOF pgland.approval_requirements
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -97,7 +99,7 @@ BEGIN
   RETURN QUERY SELECT r.* FROM pgland.approval_requirements r, pgland.proposals p, pgland.add_current_names(r.tables, r.table_oids) table_names
   WHERE p.id = proposal AND p.series_id IS NULL AND CASE
     WHEN '*' = ANY (r.tables) AND (r.min_rows = 0 OR p.drift_max_count > 0) THEN true
-    WHEN p.drift_max_count > 0 THEN 3 * p.drift_max_count::numeric * cardinality(r.tables) >= r.min_rows
+    WHEN p.drift_max_count > 0 THEN p.is_migration OR 3 * p.drift_max_count::numeric * (SELECT count(DISTINCT name) FROM unnest(table_names) name) >= r.min_rows
     ELSE (WITH counts AS (SELECT * FROM pgland.list_rehearsed_counts(proposal) WHERE kind <> 'effects')
           SELECT sum(floor(count * (100 + p.drift_percent::numeric) / 100)) >= r.min_rows
           FROM counts, (SELECT array_agg(target) FROM counts WHERE kind = 'schema_step') altered (names)

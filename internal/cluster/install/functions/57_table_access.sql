@@ -1,9 +1,13 @@
 -- Returns an auth.TableAccess for what the roles readers can together read of every row of target.
-CREATE OR REPLACE FUNCTION pgland.describe_column_access(readers oid[], target oid) RETURNS jsonb
+-- has_same_numbers is false if a dump can have renumbered its columns since the values were stored.
+CREATE OR REPLACE FUNCTION pgland.describe_column_access(readers oid[], target oid, has_same_numbers boolean) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   IF EXISTS (SELECT FROM unnest(readers) reader WHERE pgland.can_role_read_table(reader, target)) THEN
-    RETURN '{"is_complete": true}';
+    RETURN (
+      SELECT jsonb_build_object('is_complete', true, 'column_numbers', jsonb_object_agg(attname, attnum) FILTER (WHERE NOT attisdropped),
+        'dropped_numbers', CASE WHEN has_same_numbers THEN coalesce(jsonb_agg(attnum) FILTER (WHERE attisdropped), '[]') END)
+      FROM pg_attribute WHERE attrelid = target AND attnum > 0);
   END IF;
   RETURN jsonb_build_object('column_numbers', (
     SELECT jsonb_object_agg(attname, attnum) FROM unnest(readers) reader, pg_attribute
@@ -26,7 +30,7 @@ BEGIN
       SELECT FROM rehearsed
       WHERE CASE WHEN table_oids ? name AND (table_oids ->> name)::oid IS DISTINCT FROM table_oid
                  THEN (NOT is_landed OR number = (SELECT max(number) FROM rehearsed)) AND identity = pgland.get_database_identity() END)
-      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid) END
+      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid, (SELECT bool_and(identity = pgland.get_database_identity()) FROM rehearsed)) END
     FROM unnest(qualified_names, are_landed) WITH ORDINALITY listed (name, is_landed, position), pgland.find_table_oid(name) table_oid
     ORDER BY position);
 END $$;
