@@ -131,3 +131,25 @@ func TestMeasurementOfRowAgesCommitsNoEffectOfAPolicy(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "last", notification.Payload)
 }
+
+func TestSlowWriteReturnsWhatPlainSQLDoes(t *testing.T) {
+	t.Parallel()
+	const (
+		tierSQL   = `(SELECT max(t.name) FROM tiers t WHERE t.minimum <= a.balance)`
+		updateSQL = `UPDATE accounts a SET balance = balance + amount FROM ledger l WHERE l.account_id = a.id AND amount = 30 RETURNING `
+	)
+	for name, test := range map[string]struct{ writeSQL, expected string }{
+		"subquery":         {updateSQL + tierSQL + ` AS tier`, `{"tier": "gold"}`},
+		"inlined function": {updateSQL + `get_tier(a.balance) AS tier`, `{"tier": "gold"}`},
+		"MERGE": {`MERGE INTO accounts a USING ledger l ON l.account_id = a.id AND amount = 30
+			WHEN MATCHED THEN UPDATE SET balance = balance + amount RETURNING ` + tierSQL + ` AS tier`, `{"tier": "gold"}`},
+		"column names": {updateSQL + `l.amount, a.balance`, `{"amount": 30, "balance": 130}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE tiers (name text PRIMARY KEY, minimum int); INSERT INTO tiers VALUES ('basic', 0), ('gold', 120);
+				CREATE FUNCTION get_tier(int) RETURNS text LANGUAGE sql STABLE AS 'SELECT max(name) FROM tiers WHERE minimum <= $1';`)
+			f.requireLanded(f.prepareSlowSearch(`WITH written AS (` + test.writeSQL + `) INSERT INTO notes SELECT 9, to_jsonb(written) FROM written`))
+			assert.Equal(t, test.expected, f.queryText(`SELECT note FROM notes WHERE account_id = 9`))
+		})
+	}
+}

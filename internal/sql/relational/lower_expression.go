@@ -67,10 +67,16 @@ func (t *template) lowerNode(node *pg.Node) expression {
 			return t.scope.lowerAggregateCall(concrete)
 		}
 		return t.lowerCall(concrete)
+	case *pg.ResTarget:
+		// Bound SQL omits the name of an output column that is a column reference, which is about to be replaced.
+		_, columnName := syntax.SplitName(concrete.Val.GetColumnRef().GetFields())
+		if columnName != "*" {
+			concrete.Name = cmp.Or(concrete.Name, columnName)
+		}
 	case nil, *pg.A_ArrayExpr, *pg.A_Expr, *pg.A_Indices, *pg.A_Indirection, *pg.BoolExpr, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen,
 		*pg.CoalesceExpr, *pg.CollateClause, *pg.Integer, *pg.JsonArgument, *pg.JsonArrayConstructor, *pg.JsonFuncExpr, *pg.JsonIsPredicate,
 		*pg.JsonKeyValue, *pg.JsonObjectConstructor, *pg.JsonValueExpr, *pg.List, *pg.MergeWhenClause, *pg.MinMaxExpr, *pg.NamedArgExpr,
-		*pg.NullTest, *pg.ParamRef, *pg.ResTarget, *pg.RowExpr, *pg.SetToDefault, *pg.SortBy, *pg.String, *pg.TypeCast:
+		*pg.NullTest, *pg.ParamRef, *pg.RowExpr, *pg.SetToDefault, *pg.SortBy, *pg.String, *pg.TypeCast:
 	default:
 		reject("the construct %s", strings.TrimPrefix(fmt.Sprintf("%T", concrete), "*pg_query."))
 	}

@@ -264,9 +264,23 @@ func (s *scope) lowerModification(node *pg.Node, table *pg.RangeVar, fromClause 
 
 // finishWrite lowers what remains of node, and calls setSource to add the source to it.
 func (p *statementPlan) finishWrite(converter *template, node *pg.Node, setSource func(*pg.Node)) {
+	// The source has a subquery's value for the old row, and RETURNING needs that for the new one.
+	returningList := slices.Concat(node.GetUpdateStmt().GetReturningList(), node.GetMergeStmt().GetReturningList())
+	if p.hasSubqueryOnTarget(returningList) {
+		reject("a subquery in RETURNING that reads the updated row")
+	}
 	visitChildren(node.ProtoReflect(), converter.visit)
 	setSource(pg.MakeSimpleRangeVarNode(sourceName, 0))
 	p.setWriteSQL(node, p.addOutput(readFromTarget(p.target, targetName, converter.split(DeparseStatement(node)))))
+}
+
+// hasSubqueryOnTarget reports whether a subquery in nodes refers to a column of the target.
+func (p *statementPlan) hasSubqueryOnTarget(nodes []*pg.Node) bool {
+	isTargetReference := func(node any) bool {
+		reference, isReference := node.(*pg.ColumnRef)
+		return isReference && sliceset.ContainsAny(p.target.columns, listReferences(p.scope.findColumn(reference)))
+	}
+	return syntax.Contains(nodes, func(node any) bool { return isSubLink(node) && syntax.Contains(node, isTargetReference) })
 }
 
 // lowerRowAssignments replaces SET (a, b) = (subquery) by one assignment for each column.

@@ -99,7 +99,7 @@ func (p *top) sortCandidates(t *transition, candidates []Row, boundary Row) []Ro
 	if boundary != nil {
 		rows = append(slices.Clip(candidates), boundary)
 	}
-	index := &column{name: "pgland_index"}
+	index := &column{name: "pgland_index", dataType: &dataType{}}
 	indexes := formatRows(listUsed(p.listColumns()), rows).
 		nest([]string{"*", "pg_catalog.row_number() OVER () OPERATOR(pg_catalog.-) 1 AS " + index.name}, "").
 		nest([]string{index.name}, p.order.format(t.states[1])+", "+index.name)
