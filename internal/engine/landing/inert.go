@@ -1,7 +1,11 @@
 package landing
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -10,8 +14,9 @@ import (
 )
 
 var (
-	inertFunctions = []string{"count", "min", "max", "sum", "avg", "now"}
-	inertOperators = []string{"=", "<>", "<", "<=", ">", ">="}
+	inertFunctions  = []string{"count", "min", "max", "sum", "avg", "now"}
+	inertOperators  = []string{"=", "<>", "<", "<=", ">", ">="}
+	numberTypeNames = []string{"int2", "int4", "int8", "numeric", "float4", "float8"}
 	// exactSumOIDs are those of sum and avg of the integer types and numeric, which cannot overflow.
 	exactSumOIDs = []uint32{2100, 2101, 2102, 2103, 2107, 2108, 2109, 2114}
 )
@@ -46,11 +51,9 @@ func isInertNode(node any) bool {
 		return node.Over == nil && slices.Contains(inertFunctions, name)
 	case *pg.A_Expr:
 		_, name := syntax.SplitName(node.Name)
-		// An error in an expression without columns is the same on any data.
-		return slices.Contains(inertOperators, name) || !readsRows(node)
+		return slices.Contains(inertOperators, name) || (name == "+" || name == "-") && isClockOffset(node)
 	case *pg.TypeCast:
-		schema, name := syntax.SplitName(node.TypeName.Names)
-		return !readsRows(node) || (schema == "" && name == "text" && len(node.TypeName.ArrayBounds) == 0)
+		return isInertCast(node)
 	case *pg.SubLink:
 		return node.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK || node.SubLinkType == pg.SubLinkType_ANY_SUBLINK && len(node.OperName) == 0
 	case *pg.ResTarget, *pg.ColumnRef, *pg.A_Star, *pg.A_Const, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.SQLValueFunction, *pg.SortBy,
@@ -60,11 +63,26 @@ func isInertNode(node any) bool {
 	return false
 }
 
-func readsRows(expression any) bool {
-	return syntax.Contains(expression, func(node any) bool {
-		call, isCall := node.(*pg.FuncCall)
-		_, isColumn := node.(*pg.ColumnRef)
-		_, isQuery := node.(*pg.SelectStmt)
-		return isColumn || isQuery || (isCall && (call.AggStar || len(call.Args) > 0))
+// isInertCast accepts a cast to text, and a constant. PostgreSQL evaluates any other cast only for a row, even one without columns.
+func isInertCast(cast *pg.TypeCast) bool {
+	schema, name := syntax.SplitName(cast.TypeName.Names)
+	isBuiltInScalar := (schema == "" || schema == "pg_catalog") && len(cast.TypeName.ArrayBounds) == 0
+	literal := cast.Arg.GetAConst()
+	// Bound SQL labels each string with its own type, which is never a domain.
+	return literal.GetSval() != nil || isBuiltInScalar && (name == "text" || literal != nil && slices.Contains(numberTypeNames, name))
+}
+
+// isClockOffset reports whether sum has the transaction's time and a literal that is too small to make it overflow.
+func isClockOffset(sum *pg.A_Expr) bool {
+	const maxOffset = 999
+	isClock := sum.Lexpr.GetSqlvalueFunction() != nil || slices.Equal(syntax.GetNames(sum.Lexpr.GetFuncCall().GetFuncname()), []string{"now"})
+	literal := cmp.Or(sum.Rexpr.GetTypeCast().GetArg(), sum.Rexpr).GetAConst()
+	numbers := strings.FieldsFunc(literal.GetSval().GetSval(), func(character rune) bool { return !unicode.IsDigit(character) })
+	if literal.GetIval() != nil {
+		numbers = []string{strconv.Itoa(int(literal.GetIval().Ival))}
+	}
+	return isClock && len(numbers) > 0 && !slices.ContainsFunc(numbers, func(text string) bool {
+		number, err := strconv.Atoi(text)
+		return err != nil || number > maxOffset
 	})
 }
