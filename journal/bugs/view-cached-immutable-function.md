@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** PL/pgSQL folded the call into a cached plan in the sessions that maintain the view.
 
-**Fix.** A view evaluates no function that can reach a table through an `IMMUTABLE` one.
+**Fix.** A step has no view if one of its functions can reach a table through an `IMMUTABLE` one. Rejecting it in the lowering was tried first, and kept `shadow` from staging such statements.
 
 **Cost.** Such a step runs as written, and is validated by its footprint. It was not measured.
 

@@ -145,6 +145,10 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rejectView("the change feed does not cover " + uncovered.QualifiedName)
 		rewrite = s.rewrite
 	}
+	if name := rewrite.Analysis.FoldableFunction; name != "" {
+		s.rejectView("the function " + name + " reads a table in IMMUTABLE code")
+		rewrite = s.rewrite
+	}
 	if !rewrite.IsViewKept {
 		s.ScanDuration = rewrite.ScanDuration
 	}

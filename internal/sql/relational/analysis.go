@@ -30,6 +30,9 @@ type Analysis struct {
 	Relations []*relation `json:"relations"`
 	// FunctionTables has, for each function that depends only on its arguments and on tables, those tables.
 	FunctionTables map[uint32][]uint32 `json:"function_tables"`
+	// FoldableFunction names a function that reads a table through an IMMUTABLE one, or is empty.
+	// A session can keep its result in a cached plan, and so cannot follow that table's changes.
+	FoldableFunction string `json:"foldable_function,omitempty"`
 	// InlinedFunctionOIDs are the functions whose calls SQL has as subqueries.
 	InlinedFunctionOIDs []uint32 `json:"inlined_function_oids,omitempty"`
 	// ColumnTypes has the types of computed columns, from the queries that TypeQueryHash identifies.

@@ -136,8 +136,11 @@ func (a *analyzer) addFunction(ctx context.Context, function Function) error {
 	for index := 0; index < len(reachable); index++ {
 		names, readNames := reachable[index].listUsedNames()
 		// A VOLATILE function reads in a snapshot of its own, and so not in the state that a view evaluates.
-		if names == nil || len(readNames) > 0 && (reachable[index].Volatility == "v" || reachable[index].isFoldable) {
+		if names == nil || len(readNames) > 0 && reachable[index].Volatility == "v" {
 			return nil
+		}
+		if len(readNames) > 0 && reachable[index].isFoldable {
+			a.result.FoldableFunction = function.Name
 		}
 		relationNames = append(relationNames, readNames...)
 		var oids []uint32
