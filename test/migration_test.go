@@ -100,6 +100,9 @@ func TestMigrationLandsEachPartOnceThroughCrashesAndAFailover(t *testing.T) {
 	h.database.Reset()
 	require.EqualValues(t, 1, h.queryInteger("SELECT "+leftoverCountSQL))
 	h.startServer(h.Servers[0])
+	// No server has observed the failover, so the migration is held until another request.
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
 
 	landing.requireOutcome(t, "")
 	require.Empty(t, stopTraffic())

@@ -37,7 +37,8 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"copy and delete":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
 		"rename and scale":     {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
 		"unvalidated check":    {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
-		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CHECK (class <> '');", 3, 5},
+		"rule before default":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');", 3, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -74,6 +75,8 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		  UPDATE accounts SET rank_id = 1; ALTER TABLE accounts ALTER rank_id SET NOT NULL, ADD FOREIGN KEY (rank_id) REFERENCES ranks; COMMIT;`, 5},
 		{`BEGIN; ALTER TABLE accounts ALTER plan_id SET DEFAULT 1; UPDATE accounts SET plan_id = 1 WHERE plan_id IS NULL;
 		  ALTER TABLE accounts ALTER plan_id SET NOT NULL; ALTER TABLE accounts ALTER plan_id DROP DEFAULT; COMMIT;`, 3},
+		{"BEGIN;" + replacedTriggerSQL + `CREATE TABLE notes (id int); CREATE UNIQUE INDEX ON notes (id); GRANT SELECT ON notes TO PUBLIC;
+		  ALTER TABLE accounts ADD note_id int REFERENCES notes (id), ALTER balance SET NOT NULL; COMMIT;`, 6},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)

@@ -3,6 +3,7 @@ package migration_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,27 @@ func TestIndexBuildWaitsForMaintenanceWithoutASnapshot(t *testing.T) {
 		SELECT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 'accounts'::regclass AND NOT granted AND datname = current_database() AND backend_xmin IS NULL)`)
 	pgtest.Execute(t, operator, `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, landed))
+}
+
+func TestStepChecksForDeadlocksBeforeItsLockTimeout(t *testing.T) {
+	f := newFixture(t)
+	// The check runs in the step's session. Only a waiter's deadlock check cancels an autovacuum, so it must precede the end of the wait.
+	f.runPsqlOnBoth(`CREATE FUNCTION has_early_deadlock_check() RETURNS boolean STABLE RETURN current_setting('deadlock_timeout')::interval <= '1s'`)
+	f.landMigration(`ALTER TABLE plans ADD CHECK (has_early_deadlock_check())`)
+}
+
+func TestStepWaitsForStandbyReaders(t *testing.T) {
+	f := newFixture(t)
+	callCount := 0
+	f.lander.WaitForStandbyReaders = func(_ context.Context, tableOIDs []uint32, _ time.Duration) (string, error) {
+		require.Contains(t, tableOIDs, pgtest.QueryValue[uint32](t, f.admin, `SELECT 'ledger_2_a'::regclass::oid`))
+		require.NotContains(t, dumpDatabase(t, f.primary), "note text")
+		callCount++
+		if callCount == 1 {
+			return "a report reads the table", nil
+		}
+		return "", nil
+	}
+	f.landMigration(`ALTER TABLE ledger ADD note text`)
+	require.Equal(t, 2, callCount)
 }

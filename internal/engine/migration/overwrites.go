@@ -24,9 +24,9 @@ func (r *Rehearser) trackColumns(ctx context.Context, current *session, statemen
 func describeColumns(ctx context.Context, current *session, line int, columns []schemastep.Object) (described []addedColumn, err error) {
 	for _, column := range columns {
 		added := addedColumn{name: column.Name, line: line}
-		err = current.GetConnection().QueryRow(ctx, `
+		added.table, err = queryCatalogValue[string](ctx, current, `
 			SELECT pgland.format_table_name(nspname, relname) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-			WHERE c.oid = coalesce(pg_catalog.pg_partition_root($1::pg_catalog.oid), $1::pg_catalog.oid)`, column.TableOID).Scan(&added.table)
+			WHERE c.oid = coalesce(pg_catalog.pg_partition_root($1::pg_catalog.oid), $1::pg_catalog.oid)`, column.TableOID)
 		if err != nil {
 			return nil, err
 		}

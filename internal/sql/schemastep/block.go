@@ -145,7 +145,7 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 		}
 	}
 	b.current = after
-	return formCore(steps), nil
+	return formCore(steps, b.removalLine > 0)
 }
 
 // checkStep compares step with the block's earlier parts, from which a data change or a SET separates it.
@@ -157,7 +157,7 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 		return &DivisionError{cmp.Or(b.dataLine, b.coreLine), step.Line, missedWriteCause}
 	}
 	for key, object := range after {
-		if step.effect.skipsRows && key.name == step.effect.createdName && strings.HasSuffix(object.Definition, " NOT VALID") && b.writeLines[key.table] > 0 {
+		if step.effect.skipsRows && slices.Contains(step.effect.createdNames, key.name) && strings.HasSuffix(object.Definition, " NOT VALID") && b.writeLines[key.table] > 0 {
 			return &DivisionError{b.writeLines[key.table], step.Line, "a customer's write between them would escape the constraint, which stays NOT VALID"}
 		}
 	}
@@ -199,34 +199,43 @@ func ReusesName(steps []Step) bool {
 }
 
 // formCore combines the first step that changes what writes do with each later one that cannot precede or follow it.
-func formCore(steps []Step) []Step {
+// hasFewerRules means that no step may follow it.
+func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 	var before, core, after []Step
-	hasOnlyRemovals := true
-	removesRule := slices.ContainsFunc(steps, func(step Step) bool { return step.effect.removesRule })
 	for index, step := range steps {
-		isNamedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
-			return len(later.Builds) == 0 && later.effect.kind != effectComment && slices.Contains(later.Dependencies[0].Names, step.effect.createdName)
+		// A new rule commits with the removal of a constraint of its table, because it can be the replacement.
+		isReplacement := step.effect.reusesName || step.effect.kind == effectRule && slices.ContainsFunc(core, func(earlier Step) bool {
+			return earlier.effect.removesConstraint && earlier.sharesTable(step)
 		})
-		// A new rule commits with the removal of another of its table, because it can be the replacement.
-		isReplacement := step.effect.reusesName || step.effect.kind == effectRule && slices.ContainsFunc(core, step.sharesTable)
+		// A write can satisfy a new rule only through such a step's default or trigger.
+		supplierIndex := slices.IndexFunc(core, func(earlier Step) bool {
+			return step.effect.kind == effectRule && earlier.effect.kind >= effectDefault && (earlier.Commit.Table == "" || earlier.sharesTable(step))
+		})
+		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf)
+		isUsedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
+			return len(later.Builds) == 0 && later.effect.kind != effectComment && later.usesObjectOf(step)
+		})
 		switch {
-		case len(core) == 0 && !step.effect.startsCore():
+		case len(core) == 0 && !step.effect.startsCore(), isIndependent && (step.effect.kind == effectAddition || step.effect.kind == effectRule):
 			before = append(before, step)
-		case step.effect.kind == effectComment && len(after) > 0:
+		case step.effect.kind == effectComment && len(after) > 0, len(step.Builds) > 0 && !hasFewerRules && !isReplacement && !isUsedLater:
 			after = append(after, step)
-		case hasOnlyRemovals && !isReplacement && (step.effect.kind == effectAddition || step.effect.kind == effectRule):
-			before = append(before, step)
-		case len(step.Builds) > 0 && !removesRule && !step.effect.reusesName && !isNamedLater:
-			after = append(after, step)
+		case len(step.Builds) > 0 && supplierIndex >= 0 && !step.effect.reusesName:
+			return nil, &DivisionError{core[supplierIndex].Line, step.Line, "the constraint would have to apply first, and so could fail customers' valid writes"}
 		default:
 			core = append(core, step)
-			hasOnlyRemovals = hasOnlyRemovals && step.effect.kind != effectBehavior && step.effect.kind != effectAdjustment
 		}
 	}
 	if len(core) > 0 {
 		before = append(before, combineSteps(core))
 	}
-	return append(before, after...)
+	return append(before, after...), nil
+}
+
+// usesObjectOf reports whether s names an object that other creates. A foreign key also uses a key of its referenced table.
+func (s Step) usesObjectOf(other Step) bool {
+	return slices.ContainsFunc(other.effect.createdNames, func(name string) bool { return slices.Contains(s.effect.usedNames, name) }) ||
+		len(other.Builds) > 0 && other.Builds[0].Kind == BuildIndex && len(s.ListTables()) > 1 && s.sharesTable(other)
 }
 
 // sharesTable compares the names without their schemas.

@@ -31,12 +31,16 @@ type effect struct {
 	kind effectKind
 	// removesRule is true if the step drops a constraint, a unique index or a trigger.
 	removesRule bool
+	// removesConstraint is the same without triggers.
+	removesConstraint bool
 	// reusesName is true if the step gives an object a name that another had at the start of the block.
 	reusesName bool
 	// skipsRows is true for a constraint that stays NOT VALID, and so never examines an earlier write.
 	skipsRows bool
-	// createdName is that of the step's index or constraint.
-	createdName string
+	// createdNames are those that the step gives to objects.
+	createdNames []string
+	// usedNames are those in the step's SQL.
+	usedNames []string
 	// defaults has the columns whose default the step sets.
 	defaults []objectKey
 }
@@ -99,6 +103,7 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 		case tree.GetAlterEnumStmt() != nil && tree.GetAlterEnumStmt().OldVal == "":
 		case tree.GetDropStmt() != nil:
 			result.removesRule = result.removesRule || object.isRule()
+			result.removesConstraint = result.removesConstraint || object.isUniqueIndex()
 			result.kind = max(result.kind, effectRemoval)
 			if object.Kind == kindTrigger {
 				result.kind = effectBehavior
@@ -109,6 +114,7 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 	}
 	for _, object := range p.listAdded() {
 		isReused := p.isExisting(object)
+		result.createdNames = append(result.createdNames, p.getUsableName(object))
 		result.reusesName = result.reusesName || isReused
 		switch {
 		case renameType == pg.ObjectType_OBJECT_INDEX || renameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
@@ -120,6 +126,15 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 		}
 	}
 	return result
+}
+
+// getUsableName returns the name that a statement needs in order to use object, which is new. That is its table's if the table is new too.
+func (p *planner) getUsableName(object Object) string {
+	isNewTable := slices.ContainsFunc(p.added, func(other Object) bool { return other.Kind == kindRelation && other.OID == object.TableOID })
+	if isNewTable || object.Kind == kindFunction {
+		return object.Table
+	}
+	return object.Name
 }
 
 // classifyCommands is for the subcommands of an ALTER TABLE that change only the catalog.
@@ -141,6 +156,7 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 			if isExisting && (object.isRule() || object.Kind == kindNotNull) {
 				result.kind = max(result.kind, effectRemoval)
 				result.removesRule = true
+				result.removesConstraint = true
 			}
 		case pg.AlterTableType_AT_ColumnDefault:
 			column, isExisting := find(p.After, command.Name, true)
@@ -152,6 +168,7 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 			}
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname
+			result.createdNames = append(result.createdNames, name)
 			earlier, _ := find(p.Before, name, true)
 			if _, isExisting := find(p.After, name, true); isExisting && earlier.Kind == "" {
 				result.kind = effectBehavior
@@ -168,9 +185,9 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 // classifyRule is for the step that adds object, which is an index, a constraint or a column that becomes NOT NULL.
 func (p *planner) classifyRule(object Object) effect {
 	if !p.isExistingTable(p.TableOID) {
-		return effect{kind: effectAddition, createdName: object.Name}
+		return effect{kind: effectAddition, createdNames: []string{object.Name}}
 	}
-	result := effect{kind: effectRule, createdName: object.Name, reusesName: object.Kind != kindColumn && p.isExisting(object)}
+	result := effect{kind: effectRule, createdNames: []string{object.Name}, reusesName: object.Kind != kindColumn && p.isExisting(object)}
 	if !object.isRule() && !result.reusesName {
 		result.kind = effectAddition
 	}

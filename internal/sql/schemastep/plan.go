@@ -50,11 +50,15 @@ func Plan(statement Statement, observation Observation, markerPrefix string) ([]
 	default:
 		p.planDefinition(tree)
 	}
+	written, scanError := ListIdentifiers(statement.SQL)
+	err = cmp.Or(err, scanError)
 	for index := range p.steps {
 		step := &p.steps[index]
-		found, scanError := ListIdentifiers(strings.Join(append(step.ListStatements(), statement.SQL), ";\n"))
+		used, scanError := ListIdentifiers(strings.Join(step.ListStatements(), ";\n"))
 		err = cmp.Or(err, scanError)
-		step.Dependencies = []Dependencies{{Names: found.All, CompleteNames: p.listCompleteNames(tree, *step)}}
+		step.effect.usedNames = used.All
+		names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(written.All, used.All))))
+		step.Dependencies = []Dependencies{{Names: names, CompleteNames: p.listCompleteNames(tree, *step)}}
 	}
 	return p.steps, cmp.Or(err, p.formatError)
 }
