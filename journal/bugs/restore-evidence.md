@@ -13,4 +13,6 @@
 
 The skip is an offset in `pgland.origin`, because `setval` could outlive a transaction that failed to store the range. A random skip would need no clock, but an adoption relies on numbers that never exceed the clock. So a lost number can still be issued again if the new primary's clock is behind the start of the lost one.
 
+A second tester restarted PostgreSQL within 2 s of an upgrade. An old server drew a number without the offset, which then looked lost. The sequence has another name now, so old servers draw none (`TestEarlierReleaseCannotDrawAConfirmation`).
+
 **Cost.** One round trip for each new connection of a pool, not measured. A server that is lost together with a primary which is down for over 10 s now makes the restart unattended. `init --restored` ends running servers.

@@ -95,3 +95,11 @@ func TestNoStatementReachesARevertedDiskBeforeItsProbe(t *testing.T) {
 		cancel()
 	}
 }
+
+// Servers of schema version 73 run on for 2 s after an upgrade. They add no offset, so after a restart they would draw a skipped number.
+func TestEarlierReleaseCannotDrawAConfirmation(t *testing.T) {
+	t.Parallel()
+	_, pool := startCluster(t, 0)
+	_, err := pool.Exec(t.Context(), `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`)
+	assert.ErrorContains(t, err, "does not exist")
+}

@@ -35,7 +35,7 @@ const (
 	// numberQuery draws more than the 32 values that PostgreSQL logs in advance, so
 	// a backup from before any confirmation has a lower number.
 	// It returns no row on a process that has started since the probe of the time $1.
-	numberQuery = `SELECT (SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)) + confirmation_offset
+	numberQuery = `SELECT (SELECT max(nextval('pgland.confirmation_numbers')) FROM generate_series(1, 33)) + confirmation_offset
 		FROM pgland.origin WHERE pg_postmaster_start_time() = $1`
 	identityQuery     = `SELECT pgland.get_database_identity(), coalesce((SELECT first_confirmation FROM pgland.origin), 0)`
 	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3, $4), ''), now()`

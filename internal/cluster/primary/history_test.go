@@ -142,7 +142,7 @@ func TestRestartedServerRefusesAFormerPrimary(t *testing.T) {
 	f.Standbys[0].Kill(t)
 	f.Primary.Start(t)
 	// Failed confirmations on the former primary draw numbers too.
-	f.Primary.Exec(t, `SELECT count(nextval('pgland.confirmations')) FROM generate_series(1, 100000)`)
+	f.Primary.Exec(t, `SELECT count(nextval('pgland.confirmation_numbers')) FROM generate_series(1, 100000)`)
 	for _, stateDirectory := range []string{f.stateDirectory, t.TempDir()} {
 		_, err := f.connect(stateDirectory)
 		require.ErrorIs(t, err, primary.ErrNoPrimary)

@@ -27,17 +27,17 @@ func parseStreamingName(conninfo string) (name string) {
 // listedNodes is what the last probes showed of the hosts in the Pool's URL.
 type listedNodes struct {
 	hostCount int
-	// streamingNames has the application_name of each host that receives WAL.
-	streamingNames []string
+	// streamingCounts has the number of hosts that receive WAL under each application_name.
+	streamingCounts map[string]int
 }
 
 func (p *Pool) getListedNodes() listedNodes {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	nodes := listedNodes{hostCount: len(p.hosts)}
+	nodes := listedNodes{hostCount: len(p.hosts), streamingCounts: map[string]int{}}
 	for _, host := range p.hosts {
 		if host.state.streamingName != "" {
-			nodes.streamingNames = append(nodes.streamingNames, host.state.streamingName)
+			nodes.streamingCounts[host.state.streamingName]++
 		}
 	}
 	return nodes
@@ -45,14 +45,14 @@ func (p *Pool) getListedNodes() listedNodes {
 
 // markUncountedStandbys sets IsUncounted for each standby that may be outside the cluster.
 //
-// A standby is a member if synchronousNames has it, or if it is a listed node. If more nodes are listed than
+// A standby is a member if synchronousNames has it, or if only listed nodes have its name. If more nodes are listed than
 // the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
 func (q Quorum) markUncountedStandbys(synchronousNames []string, nodes listedNodes) {
 	surplusCount := nodes.hostCount - q.ClusterSize
 	for index, standby := range q.Standbys {
 		switch {
 		case slices.Contains(synchronousNames, standby.Name):
-		case !slices.Contains(nodes.streamingNames, standby.Name):
+		case nodes.streamingCounts[standby.Name] < standby.SenderCount:
 			q.Standbys[index].IsUncounted = true
 		case surplusCount > 0:
 			q.Standbys[index].IsUncounted = true
@@ -78,5 +78,5 @@ func (q Quorum) describeUncountedStandbys() string {
 		return ""
 	}
 	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it, " +
-		"or if it answers at an address in database_url and that lists no more nodes than the cluster has)"
+		"or if it has a name of its own, answers at an address in database_url, and that lists no more nodes than the cluster has)"
 }

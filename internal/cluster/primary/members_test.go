@@ -86,3 +86,19 @@ func TestMemberIsIdentifiedByEachKindOfName(t *testing.T) {
 		waitForConfirmation(t, pool)
 	}
 }
+
+func TestOutsideReplicaWithAMembersNameDoesNotCount(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, 2, postgres.Settings{"synchronous_standby_names": "*"})
+	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
+	outside := cluster.Standbys[1]
+	require.NoError(t, outside.Instance.Follow(cluster.Primary.URL, "node2"))
+	require.NoError(t, outside.Instance.Reload())
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 2 FROM pg_stat_replication WHERE application_name = 'node2' AND replay_lsn IS NOT NULL`)
+	pgtest.WaitUntilTrue(t, outside.Connect(t), `SELECT count(*) = 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'`)
+
+	_, err := connectToNodes(t, cluster, 2).CheckQuorum(t.Context())
+	assert.ErrorIs(t, err, primary.ErrNoQuorum)
+	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 3`)
+	waitForConfirmation(t, connectToNodes(t, cluster, 3))
+}

@@ -37,7 +37,8 @@ const replicationColumns = `
         FROM (SELECT DISTINCT ON (1) lower(activity.application_name) AS "Name",
                      least(sender.flush_lsn, sender.sent_lsn) - '0/0' AS "FlushLSN",
                      sender.replay_lsn - '0/0' AS "ReplayLSN",
-                     coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag"
+                     coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag",
+                     count(*) OVER (PARTITION BY lower(activity.application_name)) AS "SenderCount"
               FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
               WHERE activity.datid IS NULL
                 AND sender.flush_lsn IS NOT NULL AND sender.replay_lsn <= pg_current_wal_flush_lsn()
@@ -53,6 +54,8 @@ type Standby struct {
 	// FlushLag is the delay of the standby's last acknowledgement. It does not
 	// grow while the standby is silent.
 	FlushLag time.Duration
+	// SenderCount is the number of connections with this name. The positions are those of the most advanced.
+	SenderCount int
 	// IsUncounted means that the standby is not known to be one of the cluster's nodes, so it is no part of a majority.
 	IsUncounted bool
 }

@@ -136,7 +136,7 @@ func TestServerStopsOnADatabaseThatLostConfirmations(t *testing.T) {
 
 	// The server may not have confirmed anything yet.
 	for isStopped := false; !isStopped; {
-		database.Exec(t, `SELECT setval('pgland.confirmations', first_confirmation) FROM pgland.origin`)
+		database.Exec(t, `SELECT setval('pgland.confirmation_numbers', first_confirmation) FROM pgland.origin`)
 		select {
 		case <-running.stopped:
 			isStopped = true

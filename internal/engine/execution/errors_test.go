@@ -46,3 +46,8 @@ func TestLargeErrorIsATruncatedRefusal(t *testing.T) {
 	assert.Equal(t, pgerrcode.RaiseException, refusal.SQLState)
 	rehearseSource(t, session, `SELECT 1`)
 }
+
+func TestLargeRowIsReceived(t *testing.T) {
+	t.Parallel()
+	rehearseSource(t, connectRunner(t, installtest.NewDatabase(t, "")), `SELECT repeat(repeat('x', 1 << 20), 257)`)
+}

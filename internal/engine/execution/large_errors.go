@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	// maxMessageBytes limits each row and notice that an execution receives. A larger one ends the session.
-	maxMessageBytes = 256 << 20
+	// A notice of over maxNoticeBytes ends the session. It cannot be cut, because notices carry the trace.
+	maxNoticeBytes = 256 << 20
 	// Each field of an error of over maxErrorBytes is cut to truncatedFieldBytes.
 	maxErrorBytes       = 1 << 20
 	truncatedFieldBytes = 8 << 10
 
 	messageHeaderBytes = 5
 	errorMessageType   = 'E'
+	noticeMessageType  = 'N'
 )
 
-// limitMessages keeps the proposal's code from exhausting this process's memory with one message.
+// limitMessages keeps the proposal's code from exhausting this process's memory with one error or notice.
 func limitMessages(config *pgconn.Config) {
-	config.MaxProtocolMessageBodyLen = maxMessageBytes
 	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
 		return pgproto3.NewFrontend(&errorTruncator{source: bufio.NewReaderSize(reader, truncatedFieldBytes)}, writer)
 	}
@@ -60,6 +60,9 @@ func (t *errorTruncator) beginMessage() error {
 		return err
 	}
 	length := 1 + int(binary.BigEndian.Uint32(header[1:]))
+	if header[0] == noticeMessageType && length > maxNoticeBytes {
+		return fmt.Errorf("a notice has %d bytes, and the limit is %d", length, maxNoticeBytes)
+	}
 	if header[0] != errorMessageType || length <= maxErrorBytes {
 		t.remainingBytes = length
 		return nil

@@ -27,10 +27,10 @@ RETURN CASE WHEN pg_is_in_recovery() THEN 0 ELSE ('x' || left(pg_walfile_name(pg
 -- microseconds, and so above those of every history that a restore has discarded.
 CREATE OR REPLACE FUNCTION pgland.reset_origin() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
-  SELECT setval('pgland.confirmations', greatest(nextval('pgland.confirmations') + (SELECT coalesce(max(confirmation_offset), 0) FROM pgland.origin),
+  SELECT setval('pgland.confirmation_numbers', greatest(nextval('pgland.confirmation_numbers') + (SELECT coalesce(max(confirmation_offset), 0) FROM pgland.origin),
     (extract(epoch FROM now()) * 1e6)::bigint));
   DELETE FROM pgland.origin;
-  INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(), currval('pgland.confirmations'));
+  INSERT INTO pgland.origin VALUES (true, pgland.get_database_identity(), pgland.get_timeline(), currval('pgland.confirmation_numbers'));
   UPDATE pgland.origin SET backup_label = encode(sha256(pg_read_binary_file('backup_label.old', true)), 'hex');
 END;
 
@@ -66,7 +66,7 @@ DECLARE
   -- The margin covers servers that lose the primary together.
   margin constant interval := '10 seconds';
   last_heartbeat constant timestamptz := (SELECT coalesce(max(heartbeat_at), '-infinity') FROM pgland.servers);
-  last_value constant bigint := pg_sequence_last_value('pgland.confirmations');
+  last_value constant bigint := pg_sequence_last_value('pgland.confirmation_numbers');
   clock_offset constant bigint := (extract(epoch FROM now()) * 1e6)::bigint - last_value;
   requested_ids text[];
 BEGIN
@@ -101,7 +101,7 @@ CREATE OR REPLACE FUNCTION pgland.check_history(confirmed_timeline bigint, confi
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- The sequence is read first, so origin has every range that was skipped before that value.
-  last_value bigint := pg_sequence_last_value('pgland.confirmations');
+  last_value bigint := pg_sequence_last_value('pgland.confirmation_numbers');
   origin pgland.origin := (SELECT o FROM pgland.origin o);
   cause text := pgland.find_restore_cause();
 BEGIN

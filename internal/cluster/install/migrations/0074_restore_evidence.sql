@@ -3,6 +3,8 @@
 ALTER TABLE pgland.origin
   ADD confirmation_offset bigint NOT NULL DEFAULT 0,
   ADD skipped_confirmations int8multirange NOT NULL DEFAULT '{}';
+-- A server of an earlier version would draw numbers without that offset until it exits.
+ALTER SEQUENCE pgland.confirmations RENAME TO confirmation_numbers;
 
 -- The servers that ran until the restart, and have not reported that they observed it. It is NULL if they are unknown.
 ALTER TABLE pgland.unattended_restarts ADD missing_observers text[];
