@@ -24,6 +24,10 @@ type TableBaseline struct {
 	// IsTruncated is true if Rows omits further rows because of the Limits.
 	IsTruncated bool `json:"is_truncated,omitempty"`
 	HasDeletes  bool `json:"has_deletes,omitempty"`
+	// HasReplacedRows is true if the rehearsal inserted a unique key that it had deleted.
+	HasReplacedRows bool `json:"has_replaced_rows,omitempty"`
+	// Keys has the unique keys of which the file can insert a value.
+	Keys []KeyBaseline `json:"keys,omitempty"`
 
 	isUnknown bool
 }
@@ -126,7 +130,7 @@ func (b *baselineBuilder) clone() baselineBuilder {
 	return copied
 }
 
-// BuildBaseline ends the recording of a rehearsal.
+// BuildBaseline ends the recording of a rehearsal. [Recorder.AddKeys] and [Rule.FindEmptyColumns] complete its result.
 func (r *Recorder) BuildBaseline() (Baseline, error) {
 	for _, change := range r.changes {
 		parsed, err := change.parseValues()
@@ -143,7 +147,9 @@ func (r *Recorder) BuildBaseline() (Baseline, error) {
 		}
 	}
 	baseline := r.builder.baseline
+	keyRecords := r.keyRecords
 	*r = *r.rule.NewRecorder()
+	r.keyRecords = keyRecords
 	return baseline, nil
 }
 

@@ -1,4 +1,4 @@
-// Package overwrite refuses a landing that would replace or delete a value which
+// Package overwrite refuses a landing that would replace a value, or undo an insert or a delete, that
 // someone else has written since the first rehearsal. docs/guides/overwrite-rule.md states the rule.
 //
 // A [Recorder] reduces the writes of an execution to one net change for each row. In a
@@ -10,5 +10,6 @@
 //     The analysis of other code only selects the values that a baseline stores, or withholds an exemption.
 //  2. A value that the baseline lacks counts as someone else's, unless its row version precedes the submission.
 //  3. A delete that no insert matches stays a delete, so a failure to match can only cause a refusal.
-//  4. Memory is bounded by [Limits]. Beyond them, fewer changes pass.
+//  4. An inserted key passes only if the baseline shows that no row which the rehearsal read had it.
+//  5. Memory is bounded by [Limits]. Beyond them, fewer changes pass.
 package overwrite

@@ -99,6 +99,7 @@ type Recorder struct {
 	deletedRows map[uniqueValue]int
 	// lastDeletes is by root OID.
 	lastDeletes  map[uint32]lastDelete
+	keyRecords   map[keyID]*keyRecord
 	trackedBytes int
 	// hasUntrackedVersions is true once an earlier batch has exceeded Limits.TrackedBytes.
 	hasUntrackedVersions bool
@@ -110,7 +111,7 @@ type Recorder struct {
 // NewRecorder returns a recorder for one execution. r must not change after the first write.
 func (r *Rule) NewRecorder() *Recorder {
 	return &Recorder{
-		rule: r, seed: maphash.MakeSeed(), tables: map[uint32]*table{}, earlierVersions: versionIndex{},
+		rule: r, seed: maphash.MakeSeed(), tables: map[uint32]*table{}, earlierVersions: versionIndex{}, keyRecords: map[keyID]*keyRecord{},
 		deletedRows: map[uniqueValue]int{}, lastDeletes: map[uint32]lastDelete{}, builder: baselineBuilder{baseline: Baseline{}}, comparison: newComparison(),
 	}
 }
@@ -126,6 +127,10 @@ func (r *Recorder) Clone() *Recorder {
 	}
 	copied.deletedRows = maps.Clone(r.deletedRows)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)
+	copied.keyRecords = make(map[keyID]*keyRecord, len(r.keyRecords))
+	for id, record := range r.keyRecords {
+		copied.keyRecords[id] = record.clone()
+	}
 	copied.builder = r.builder.clone()
 	copied.comparison = r.comparison.clone()
 	return &copied
@@ -233,6 +238,7 @@ func (r *Recorder) parseFirstWrite(write Write, hasUnknownOrigin bool) (parsedCh
 	if err == nil {
 		change.hasUnknownOrigin = hasUnknownOrigin
 		r.comparison.matchKeylessRow(&change)
+		r.recordOldKeys(change.table, change.oldValues)
 	}
 	return change, err
 }

@@ -15,10 +15,11 @@ const maxReportedKeys = 10
 
 // violation is a row whose change does not pass. It is immutable.
 type violation struct {
-	table    *table
-	key      string
-	isDelete bool
-	columns  []column
+	table     *table
+	key       string
+	isDelete  bool
+	insertion insertion
+	columns   []column
 	// rehearsed and current are the old values of the first of columns.
 	rehearsed digest
 	current   value
@@ -35,6 +36,7 @@ type tableViolations struct {
 	firstRows    []*violation
 	columnNames  []string
 	hasDelete    bool
+	hasInsert    bool
 	isConclusive bool
 }
 
@@ -46,6 +48,7 @@ func (s violationSummary) addViolation(found *violation) {
 	summary := s[found.table.QualifiedName]
 	summary.rowCount++
 	summary.hasDelete = summary.hasDelete || found.isDelete
+	summary.hasInsert = summary.hasInsert || found.insertion != 0
 	summary.isConclusive = summary.isConclusive || !found.dependsOnAge
 	index, _ := slices.BinarySearchFunc(summary.firstRows, found.key, func(row *violation, key string) int { return strings.Compare(row.key, key) })
 	if index < maxReportedKeys {
@@ -92,7 +95,7 @@ func (r *Recorder) Check(isReadable func(rootOID uint32) bool) error {
 	reported := summary[tableNames[0]]
 	first := reported.firstRows[0]
 	advice := "In a top-level statement, compute the new value from the current one, or name the old value with = in WHERE."
-	if first.isDelete {
+	if first.isDelete || first.insertion != 0 {
 		advice = "Submit it again to review the current rows."
 	}
 	refusal := &model.Refusal{
@@ -122,7 +125,15 @@ func (r *Recorder) RefusesDelete(tableName string) bool {
 	return r.summarizeViolations()[tableName].hasDelete
 }
 
+// RefusesInsert is RefusesDelete for an insert.
+func (r *Recorder) RefusesInsert(tableName string) bool {
+	return r.summarizeViolations()[tableName].hasInsert
+}
+
 func (v *violation) describeCause() string {
+	if v.insertion != 0 {
+		return v.describeInsertion()
+	}
 	name := v.table.QualifiedName + "." + formatColumnName(v.columns[0].name)
 	action := "the change would overwrite " + name + " in a row"
 	if v.isDelete {
@@ -154,7 +165,7 @@ func (v *violation) describeValues() string {
 	switch {
 	case v.rehearsed != "":
 		return fmt.Sprintf("%s had %s and now has %s", row, v.rehearsed.formatForMessage(), v.current.formatForMessage())
-	case v.isDelete && len(v.table.Key) > 0:
+	case (v.isDelete || v.insertion != 0) && len(v.table.Key) > 0:
 		return row
 	}
 	return fmt.Sprintf("%s has %s", row, v.current.formatForMessage())
@@ -166,13 +177,13 @@ func listDirectives(tableName string, columnNames []string, hasDelete bool) (dir
 		columnNames = []string{""}
 	}
 	for _, name := range slices.Sorted(slices.Values(columnNames)) {
-		directives = append(directives, formatDirective(tableName, name))
+		directives = append(directives, FormatDirective(tableName, name))
 	}
 	return directives
 }
 
-// formatDirective takes an empty columnName for all columns.
-func formatDirective(tableName, columnName string) string {
+// FormatDirective returns the line that allows a column. It takes an empty columnName for all columns.
+func FormatDirective(tableName, columnName string) string {
 	return "-- pgland:overwrite " + tableName + "." + formatColumnName(columnName)
 }
 

@@ -47,8 +47,9 @@ func (r *Recorder) recordInsert(write Write) error {
 		return err
 	}
 	if changeIndex == insertedRow {
-		if write.IsSole || r.isFull() {
-			return nil
+		err = r.recordNewKeys(write)
+		if err != nil || write.IsSole || r.isFull() {
+			return err
 		}
 		r.trackedBytes += versionBytes
 		return r.addVersion(insertedRow, write)
@@ -57,6 +58,9 @@ func (r *Recorder) recordInsert(write Write) error {
 	next, err := rowChange{table: deleted.table, before: deleted.before, after: version{write.Table, *write.After}}.parseValues()
 	if err != nil {
 		return err
+	}
+	if r.rule.Baseline == nil && !isMove {
+		r.builder.getTable(deleted.table).HasReplacedRows = true
 	}
 	var exemptNames []string
 	if isMove {

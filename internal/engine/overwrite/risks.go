@@ -21,16 +21,24 @@ func (b Baseline) IsAtRisk(tableName, columnName string) bool {
 	return b[tableName] != nil && slices.ContainsFunc(b[tableName].Columns, func(column ColumnBaseline) bool { return column.Name == columnName && column.IsAtRisk })
 }
 
-// ListRisks returns each table with a delete, and each column at risk in the other tables.
+// ListRisks returns each table with a delete, and each column at risk in the other tables, including the keys of conditional inserts.
 func (b Baseline) ListRisks() (risks []model.OverwriteRisk) {
 	for _, name := range slices.Sorted(maps.Keys(b)) {
 		if b[name].HasDeletes {
-			risks = append(risks, model.OverwriteRisk{Table: name, Directive: formatDirective(name, "")})
+			risks = append(risks, model.OverwriteRisk{Table: name, Directive: FormatDirective(name, "")})
 			continue
 		}
 		for _, column := range b[name].Columns {
 			if column.IsAtRisk {
-				risks = append(risks, model.OverwriteRisk{Table: name, Column: column.Name, Directive: formatDirective(name, column.Name)})
+				risks = append(risks, model.OverwriteRisk{Table: name, Column: column.Name, Directive: FormatDirective(name, column.Name)})
+			}
+		}
+		for _, key := range b[name].Keys {
+			for _, column := range key.Columns {
+				risk := model.OverwriteRisk{Table: name, Column: column, Directive: FormatDirective(name, column)}
+				if key.IsRead && key.canRefuse() && !slices.Contains(risks, risk) {
+					risks = append(risks, risk)
+				}
 			}
 		}
 	}

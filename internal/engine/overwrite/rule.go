@@ -18,6 +18,11 @@ type Analysis struct {
 	HasHiddenWrites bool `json:"has_hidden_writes,omitempty"`
 	// HasAllAssignments is true if only triggers can change a column that [TableAnalysis.AssignedColumns] omits.
 	HasAllAssignments bool `json:"has_all_assignments,omitempty"`
+	// Inserts is by the qualified name of each root table into which visible code inserts.
+	Inserts map[string]InsertAnalysis `json:"inserts,omitempty"`
+	// ReadTables names the root tables whose rows the change can read or collide with. With HasHiddenReads, that can be any.
+	ReadTables     []string `json:"read_tables,omitempty"`
+	HasHiddenReads bool     `json:"has_hidden_reads,omitempty"`
 	// Tables is by the qualified name of each root table in which the file can update or delete.
 	Tables map[string]TableAnalysis `json:"tables,omitempty"`
 }
@@ -65,11 +70,13 @@ type Limits struct {
 	BaselineBytes int
 	// DeletedBytes is the share of BaselineBytes for deleted rows. Their age says nearly as much as their values.
 	DeletedBytes int
+	// KeyCount is for each list of the values of a unique key.
+	KeyCount int
 }
 
 // DefaultLimits returns the limits of a new [Rule].
 func DefaultLimits() Limits {
-	return Limits{TrackedBytes: 256 << 20, BaselineRows: 2_000_000, BaselineBytes: 128 << 20, DeletedBytes: 16 << 20}
+	return Limits{TrackedBytes: 256 << 20, BaselineRows: 2_000_000, BaselineBytes: 128 << 20, DeletedBytes: 16 << 20, KeyCount: 2_000_000}
 }
 
 // Rule is the overwrite rule for one file and one version of the schema.
@@ -117,7 +124,7 @@ func NewRule(file *proposal.File, tables *catalog.Catalog) (Rule, error) {
 func (r *Rule) Prepare(ctx context.Context, querier catalog.Querier, analysis Analysis, baseline Baseline) (err error) {
 	r.Analysis = analysis
 	r.Baseline = baseline
-	if len(r.SelectWrites().ComparedLeaves) > 0 {
+	if len(analysis.Inserts) > 0 || len(r.SelectWrites().ComparedLeaves) > 0 {
 		r.declarations, err = declaration.Load(ctx, querier)
 	}
 	return err
@@ -162,7 +169,7 @@ func (r *Rule) isCompared(root *catalog.Table, column catalog.Column) bool {
 		(r.Analysis.HasHiddenWrites || slices.Contains(r.Analysis.Tables[root.QualifiedName].ComparedColumns, column.Name))
 }
 
-// ComparesTable reports whether a [Recorder] needs every write to root, including the inserts.
+// ComparesTable reports whether a [Recorder] needs every write to root to compare its updates and deletes.
 func (r *Rule) ComparesTable(root *catalog.Table) bool {
 	return slices.ContainsFunc(root.Columns, func(column catalog.Column) bool { return r.isCompared(root, column) })
 }
@@ -181,12 +188,21 @@ type Selection struct {
 // SelectWrites returns no nil slice.
 func (r *Rule) SelectWrites() Selection {
 	selection := Selection{AllowedLeaves: []uint32{}, ComparedLeaves: []uint32{}, ExemptStatements: []int{}, TimeColumns: map[uint32][]string{}}
+	comparesInserts := map[uint32]bool{}
+	for _, table := range r.catalog.Tables {
+		if table.OID == table.RootOID && r.ComparesInserts(table) {
+			comparesInserts[table.OID] = true
+		}
+	}
 	for _, table := range r.catalog.Tables {
 		root := r.catalog.GetRoot(table.OID)
 		_, isAnalyzed := r.Analysis.Tables[root.QualifiedName]
-		if r.allowsTable(root) {
+		switch {
+		case r.allowsTable(root):
 			selection.AllowedLeaves = append(selection.AllowedLeaves, table.OID)
-		} else if (isAnalyzed || r.Analysis.HasHiddenWrites) && r.ComparesTable(root) {
+		case comparesInserts[root.OID]:
+			selection.ComparedLeaves = append(selection.ComparedLeaves, table.OID)
+		case (isAnalyzed || r.Analysis.HasHiddenWrites) && r.ComparesTable(root):
 			selection.ComparedLeaves = append(selection.ComparedLeaves, table.OID)
 			r.addTimeColumns(selection.TimeColumns, root)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
 // ErrInvalidRecord means that a write does not have the columns of its table.
@@ -23,7 +24,9 @@ type table struct {
 	protectedColumns []column
 	// comparedColumns are those of them that a baseline stores.
 	comparedColumns []column
-	keyIndexes      []int
+	// insertedKeys is the result of [Rule.listRecordedKeys].
+	insertedKeys []insertedKey
+	keyIndexes   []int
 	// keyFormat determines the result of formatRowKey.
 	keyFormat string
 	// rehearsed is nil if the rule has no baseline, or if that has no row of the table.
@@ -36,6 +39,8 @@ type column struct {
 	index  int
 	kind   valueKind
 	format string
+	// class is set only in an insertedKey.
+	class filter.Class
 	// isModificationTime is the result of [Rule.isModificationTime].
 	isModificationTime bool
 	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
@@ -44,6 +49,7 @@ type column struct {
 
 func (r *Rule) newTable(root *catalog.Table) *table {
 	created := &table{Table: root, exemptions: r.Analysis.Tables[root.QualifiedName].Exemptions, rehearsed: r.Baseline.findTable(root)}
+	created.insertedKeys = r.listRecordedKeys(root)
 	for _, name := range root.Key {
 		index := root.FindColumn(name)
 		created.keyIndexes = append(created.keyIndexes, index)

@@ -5,14 +5,27 @@ package overwrite
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
 // A search for values reads at most minSearchedRows rows, and searchedRowsPerWrite more for each write of the rehearsal.
 const (
 	minSearchedRows      = 100_000
 	searchedRowsPerWrite = 10
+)
+
+// A list of keys has the same kind of limit.
+const (
+	minListedRows      = 20_000
+	listedRowsPerWrite = 4
 )
 
 // FindEmptyColumns sets [ColumnBaseline.CoversAllValues] in baseline. querier is in the transaction of its rehearsal, which has made writeCount writes.
@@ -31,4 +44,111 @@ func (r *Rule) FindEmptyColumns(ctx context.Context, querier catalog.Querier, ba
 		}
 	}
 	return nil
+}
+
+// keySearch finds the keys of one table at the end of a rehearsal.
+type keySearch struct {
+	querier  catalog.Querier
+	root     *catalog.Table
+	rowLimit int64
+	keyLimit int
+	// readRows covers the rows that the change has read.
+	readRows filter.Filter
+}
+
+// AddKeys sets [TableBaseline.Keys] in baseline, the result of BuildBaseline. querier is in the transaction of
+// the rehearsal, whose footprint is executed, and which has made writeCount writes.
+func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baseline Baseline, executed *footprint.Footprint, writeCount int64) error {
+	builder := baselineBuilder{baseline: baseline}
+	for _, root := range r.rule.catalog.Tables {
+		_, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
+		if root.OID != root.RootOID || !hasVisibleInsert && !executed.ReadsTable(root.OID) {
+			continue
+		}
+		search := keySearch{querier: querier, root: root, rowLimit: minListedRows + listedRowsPerWrite*writeCount, keyLimit: r.rule.Limits.KeyCount, readRows: filter.None()}
+		keys := r.rule.listInsertedKeys(root)
+		if len(keys) > 0 && r.rule.mayRead(root) {
+			search.readRows = findReadRows(executed, root, keys)
+		}
+		for _, key := range keys {
+			rehearsed := builder.getTable(r.getTable(root))
+			described, err := search.describeKey(ctx, key, r.getKeyRecord(r.getTable(root), key))
+			if err != nil {
+				return fmt.Errorf("list the keys of %s: %w", root.QualifiedName, err)
+			}
+			described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
+			rehearsed.Keys = append(rehearsed.Keys, described)
+		}
+	}
+	clear(r.keyRecords)
+	return nil
+}
+
+// findReadRows returns a superset of the rows of root that the change has read. It tests only columns of keys, which have indexes.
+func findReadRows(executed *footprint.Footprint, root *catalog.Table, keys []insertedKey) filter.Filter {
+	keyNames := slices.Concat(root.UniqueKeys...)
+	for _, key := range keys {
+		keyNames = append(keyNames, key.listColumnNames()...)
+	}
+	isChange := func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange }
+	var filters []filter.Filter
+	for _, read := range executed.Reads {
+		if executed.Tables[read.Table].RootOID == root.OID && !read.IsLocked && (len(read.Origins) == 0 || slices.ContainsFunc(read.Origins, isChange)) {
+			filters = append(filters, read.Filter.Project(func(name string) bool { return slices.Contains(keyNames, name) }))
+		}
+	}
+	return filter.Or(filters...)
+}
+
+func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
+	described := KeyBaseline{Columns: key.listColumnNames(), Format: key.format}
+	hashes, isListed, err := s.listHashes(ctx, key, filter.All())
+	if err == nil && !isListed && !s.readRows.IsAll() {
+		hashes, isListed, err = s.listHashes(ctx, key, s.readRows)
+	}
+	if err != nil {
+		return described, err
+	}
+	described.ExistingHashes = newHashList(slices.AppendSeq(hashes, maps.Keys(record.oldHashes)))
+	described.InsertedHashes = newHashList(record.insertedHashes)
+	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() || len(described.ExistingHashes) == 0)
+	if described.IsComplete || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
+		return described, nil
+	}
+	var text *string
+	err = s.querier.QueryRow(ctx, `SELECT pgland.find_greatest_unwritten_value($1, $2)`, s.root.OID, key.columns[0].name).Scan(&text)
+	if err != nil || text == nil {
+		return described, err
+	}
+	if maximum, isCanonical := key.columns[0].class.Canonicalize([]byte(*text)); isCanonical {
+		described.Maximum = string(maximum)
+	}
+	return described, nil
+}
+
+// listHashes returns the hashes of key in those of rows that the rehearsal has not written. It returns false if they are too many or not readable.
+func (s *keySearch) listHashes(ctx context.Context, key insertedKey, rows filter.Filter) (hashes []uint64, isListed bool, err error) {
+	if rows.IsNone() {
+		return nil, true, nil
+	}
+	isListed = true
+	var record *string
+	result, _ := s.querier.Query(ctx, `SELECT pgland.escape_text(key) FROM pgland.list_unwritten_keys($1, $2, $3, $4, $5) key`,
+		s.root.OID, key.listColumnNames(), rows.FormatSQL(), s.rowLimit, s.keyLimit)
+	_, err = pgx.ForEachRow(result, []any{&record}, func() error {
+		if record == nil {
+			isListed = false
+			return nil
+		}
+		scanner := rowlog.NewFieldScanner(*record)
+		values := make([]value, len(key.columns))
+		for position := range values {
+			values[position].text, values[position].isNull, _ = scanner.ScanField()
+		}
+		if hash, canCollide := key.hashValues(values); canCollide {
+			hashes = append(hashes, hash)
+		}
+		return nil
+	})
+	return hashes, isListed, err
 }

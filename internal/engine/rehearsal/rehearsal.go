@@ -257,6 +257,9 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := program.Overwrites.FindEmptyColumns(ctx, connection, baseline, outcome.Result.CountWrites()); err != nil {
 		return nil, err
 	}
+	if err := outcome.Overwrites.AddKeys(ctx, connection, baseline, executed, outcome.Result.CountWrites()); err != nil {
+		return nil, err
+	}
 	for _, inspect := range hooks.Inspectors {
 		if err := inspect(rehearsal); err != nil {
 			return nil, err

@@ -3,11 +3,13 @@ package shadow
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
 )
@@ -19,9 +21,44 @@ func (p *plan) comparesWrites(t *table) bool {
 	return p.program.Overwrites.ComparesTable(t.Table)
 }
 
-// formatComparedWrites returns a query for the updates and deletes of a batch that the overwrite rule needs, or "". It has the
-// position, the old and the new row, whether the write is the row's first, and whether the live row precedes the submission.
+// formatComparedWrites returns a query for the writes of a batch that the overwrite rule needs, or "". It has the table,
+// the position, the old and the new row, whether the write is the row's first, and whether the live row precedes the submission.
+// For an insert, the last column says whether it replaces a live row. A repaired key without a live row has neither row.
 func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
+	queries := []string{p.formatComparedUpdates(u, isRange)}
+	for _, added := range u.fragments {
+		if !added.table.isLocal && p.program.Overwrites.ComparesInserts(added.table.Table) {
+			queries = append(queries, p.formatComparedInserts(added))
+		}
+	}
+	if !isRange && u.isMirrored() && p.reinsertsRows(u.table) {
+		queries = append(queries, u.table.expand(`SELECT %d::oid, 1, NULL::text, NULL::text, true, false FROM {keys} k WHERE NOT EXISTS (%s)`,
+			u.table.OID, u.table.formatRowSearch("true", "t", "k")))
+	}
+	return strings.Join(slices.DeleteFunc(queries, func(query string) bool { return query == "" }), " UNION ALL ")
+}
+
+// reinsertsRows reports whether an insert into t passes if a live row has its key. The change must delete that row, possibly in another
+// batch. A customer's later delete of it does not repair the insert, so the repair of any key without a live row declines the plan.
+func (p *plan) reinsertsRows(t *table) bool {
+	return len(t.fragments) > 0 && p.program.Overwrites.ComparesInserts(t.Table) && p.program.Overwrites.ReplacesRows(t.Table)
+}
+
+// formatComparedInserts is formatComparedWrites for the rows of added.
+func (p *plan) formatComparedInserts(added *fragment) string {
+	t := added.table
+	hasLiveRow := "false"
+	for _, key := range t.UniqueKeys {
+		if p.reinsertsRows(t) {
+			hasLiveRow += fmt.Sprintf(` OR EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0)`, t.QualifiedName, joinColumns("t", key), joinColumns("s", key))
+		}
+	}
+	return fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, pgland.format_record(ROW(%s))::text, true, %s FROM %s s`,
+		t.OID, added.lastPosition, joinColumns("s", t.ListColumnNames()), hasLiveRow, added.getName(workspace{schema: temporarySchema}))
+}
+
+// formatComparedUpdates is formatComparedWrites for the updates and deletes.
+func (p *plan) formatComparedUpdates(u *unit, isRange bool) string {
 	t := u.table
 	if !u.isMirrored() || !p.comparesWrites(t) {
 		return ""
@@ -36,7 +73,7 @@ func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
 		condition = "NOT " + isUnchanged
 		isUnchanged = "false"
 	}
-	return fmt.Sprintf(`SELECT statement_position, old_row, new_row, is_original, is_original AND is_unchanged
+	return fmt.Sprintf(`SELECT table_oid, statement_position, old_row, new_row, is_original, is_original AND is_unchanged
 		FROM %s q (table_oid, statement_position, old_row, new_row, is_original, is_unchanged)`, p.formatOwnWrites(t, isUnchanged, condition))
 }
 
@@ -82,10 +119,20 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 	b.Queue(sql).Query(func(rows pgx.Rows) error {
 		recorder := b.job.program.Overwrites.NewRecorder()
 		err := recorder.RecordBatch(clock, func(record func(overwrite.Write) error) error {
-			write := overwrite.Write{Table: s.table.Table}
+			var write overwrite.Write
+			var tableOID uint32
 			var position int
-			_, err := pgx.ForEachRow(rows, []any{&position, &write.Before, &write.After, &write.IsOriginal, &write.IsUnchanged}, func() error {
+			_, err := pgx.ForEachRow(rows, []any{&tableOID, &position, &write.Before, &write.After, &write.IsOriginal, &write.IsUnchanged}, func() error {
+				write.Table = b.job.program.Catalog.GetTable(tableOID)
 				write.StatementIndex = b.job.statementIndexes[position-1]
+				switch {
+				case write.Before == nil && write.After == nil:
+					declination := newDeclination("it deletes and inserts rows of %s, and someone has deleted a row of that table meanwhile", write.Table.QualifiedName)
+					declination.Hint = "To land it regardless, add `" + overwrite.FormatDirective(write.Table.QualifiedName, "") + "`."
+					return declination
+				case write.Before == nil && write.IsUnchanged && !b.job.progress.isLongCopy: // A long copy does not repair every deleted key.
+					return nil
+				}
 				return record(write)
 			})
 			return err
@@ -95,17 +142,34 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 		}
 		err = recorder.Check(func(uint32) bool { return true })
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
-		if isRefusal && len(s.table.fragments) > 0 && recorder.RefusesDelete(s.table.QualifiedName) {
-			// Another batch can have the insert that makes this delete an update.
-			declination := newDeclination("it deletes and inserts rows of %s, and %s", s.table.QualifiedName, refusal.Message)
-			declination.Hint = refusal.Hint
-			return declination
-		}
-		if isRefusal && b.job.program.Overwrites.HasPartitionDirective(s.table.Table) {
-			declination := newDeclination("pgland:overwrite names a partition of %s, which staging cannot tell from the others, and %s", s.table.QualifiedName, refusal.Message)
-			declination.Hint = refusal.Hint
-			return declination
+		if isRefusal {
+			return s.reviewOverwrite(refusal, recorder, &b.job.program.Overwrites)
 		}
 		return err
 	})
+}
+
+// reviewOverwrite returns refusal, which is from recorder, or a declination if a landing in place could pass.
+func (u *unit) reviewOverwrite(refusal *model.Refusal, recorder *overwrite.Recorder, rule *overwrite.Rule) error {
+	t := u.table
+	for _, added := range u.fragments {
+		if added.table.QualifiedName == refusal.Table {
+			t = added.table
+		}
+	}
+	isPartial := func(key catalog.ConflictKey) bool { return key.IsPartial }
+	var cause string
+	switch {
+	case len(t.fragments) > 0 && recorder.RefusesDelete(t.QualifiedName): // Another batch can have the insert that makes this delete an update.
+		cause = "it deletes and inserts rows of " + t.QualifiedName
+	case len(t.fragments) > 0 && t.isModified() && (t.writes.Deletes || len(t.ConflictKeys) > 1 || slices.ContainsFunc(t.ConflictKeys, isPartial)) && recorder.RefusesInsert(t.QualifiedName):
+		cause = "it can insert a key of " + t.QualifiedName + " that another of its writes releases"
+	case rule.HasPartitionDirective(t.Table):
+		cause = "pgland:overwrite names a partition of " + t.QualifiedName + ", which staging cannot tell from the others"
+	default:
+		return refusal
+	}
+	declination := newDeclination("%s, and %s", cause, refusal.Message)
+	declination.Hint = refusal.Hint
+	return declination
 }

@@ -14,7 +14,7 @@ import (
 // Customers write before the staging, or between the staging and the swap.
 func TestOverwriteGuaranteeUnderShadow(t *testing.T) {
 	f := newFixture(t, overwritetest.SchemaSQL)
-	plan := overwritetest.Plan{Forms: overwritetest.PlainForms, NeedsKey: true, DefaultCaseCount: 16, Land: func(current overwritetest.Case) error {
+	plan := overwritetest.Plan{Forms: overwritetest.StagedForms, NeedsKey: true, DefaultCaseCount: 16, Land: func(current overwritetest.Case) error {
 		if f.rehearse(current.Source).Evidence.Shadow.Restriction != nil {
 			return overwritetest.ErrNotApplicable
 		}
@@ -47,4 +47,30 @@ func TestRowThatNobodyWroteCanBeginToMatchAtAnyStage(t *testing.T) {
 	f.beforeAttempt = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 2`) }
 	f.beforeSwap = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 3`) }
 	require.EqualValues(t, 203, f.requireLanded(f.newLanding(request)).CountWrites())
+}
+
+func TestStagedInsertOfADeletedKeyIsRefused(t *testing.T) {
+	for name, source := range map[string]string{
+		"upsert":  `INSERT INTO offers SELECT id, 1 FROM customers ON CONFLICT (id) DO UPDATE SET level = offers.level + 1`,
+		"ignored": `INSERT INTO offers SELECT id, 1 FROM customers ON CONFLICT (id) DO NOTHING`,
+		"rebuilt": `DELETE FROM offers; INSERT INTO offers SELECT id, 1 FROM customers`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE offers (id int PRIMARY KEY, level int); INSERT INTO offers SELECT id, 0 FROM customers WHERE id % 2 = 1`)
+			request := f.submit(source)
+			f.beforeAttempt = func() { f.write(`DELETE FROM offers WHERE id = 1`) }
+			_, err := f.finish(f.newLanding(request))
+			var refusal *model.Refusal
+			require.ErrorAs(t, err, &refusal)
+			require.Contains(t, refusal.Message, "someone has deleted")
+			require.Contains(t, refusal.Hint, "-- pgland:overwrite public.offers.")
+		})
+	}
+}
+
+func TestRebuiltRowsAreNotDeletedKeys(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE offers (id int PRIMARY KEY, level int); INSERT INTO offers SELECT id, 0 FROM customers WHERE id % 2 = 1`)
+	request := f.submit(`DELETE FROM offers; INSERT INTO offers SELECT id, 1 FROM customers`)
+	f.beforeAttempt = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 1`) }
+	f.requireLanded(f.newLanding(request))
 }

@@ -66,6 +66,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		current := table.Attributes[name]
 		if values[name] == nil || values[name].isDefault || current.IsIdentity && override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 			values[name] = &column{mayBeDefault: true, isGenerated: current.IsIdentity || isGeneratorCall(current.defaultExpression)}
+			insert.defaultColumns = append(insert.defaultColumns, name)
 		}
 		if values[name].mayBeDefault {
 			env.site.addDefaultSequences(current)

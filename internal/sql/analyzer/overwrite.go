@@ -135,8 +135,38 @@ func (a *analyzer) listAssignedColumns(current *write, table *tableDefinition) [
 	return nil
 }
 
+// describeInserts returns [overwrite.Analysis.Inserts].
+func (a *analyzer) describeInserts() map[string]overwrite.InsertAnalysis {
+	inserts := map[string]overwrite.InsertAnalysis{}
+	for _, current := range a.writes {
+		if current.operation != operationInsert || current.isMove {
+			continue
+		}
+		name := a.catalog.GetRoot(current.target.table.OID).QualifiedName
+		shared := overwrite.InsertAnalysis{GeneratedColumns: slices.Clone(current.generatedColumns), DefaultColumns: slices.Clone(current.defaultColumns)}
+		if earlier, hasEarlier := inserts[name]; hasEarlier {
+			shared.GeneratedColumns = slices.DeleteFunc(shared.GeneratedColumns, func(name string) bool { return !slices.Contains(earlier.GeneratedColumns, name) })
+			shared.DefaultColumns = slices.DeleteFunc(shared.DefaultColumns, func(name string) bool { return !slices.Contains(earlier.DefaultColumns, name) })
+		}
+		inserts[name] = shared
+	}
+	return inserts
+}
+
+// listReadTables returns [overwrite.Analysis.ReadTables].
+func (a *analyzer) listReadTables() []string {
+	isRead := map[string]bool{}
+	for _, current := range a.accesses {
+		if (current.isScanned() || current.site.catchesErrors) && (current.site.runsInStatement || current.site.runsInTrigger) {
+			isRead[a.catalog.GetRoot(current.table.OID).QualifiedName] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isRead))
+}
+
 func (a *analyzer) describeOverwrites() overwrite.Analysis {
-	analysis := overwrite.Analysis{Tables: map[string]overwrite.TableAnalysis{}}
+	analysis := overwrite.Analysis{Tables: map[string]overwrite.TableAnalysis{}, Inserts: a.describeInserts(), ReadTables: a.listReadTables()}
+	analysis.HasHiddenReads = slices.ContainsFunc(a.opaqueOrigins, func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange })
 	analysis.HasHiddenWrites = slices.ContainsFunc(a.sites, func(current *site) bool {
 		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)
 	})

@@ -43,6 +43,8 @@ type write struct {
 	replacedColumns []string
 	// generatedColumns lists the columns to which an insert gives a fresh unique value.
 	generatedColumns []string
+	// defaultColumns lists the columns that an insert leaves to their default.
+	defaultColumns []string
 	// hasShortList is true for an insert of a VALUES list with at most maxShortListRows rows.
 	hasShortList bool
 	// insertedRows restricts the rows of an insert. It may be nil.

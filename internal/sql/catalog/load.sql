@@ -22,6 +22,7 @@ SELECT pgland.escape_text(json_build_object(
           'output_function', (SELECT typoutput FROM pg_type WHERE oid = a.atttypid),
           'is_not_null', a.attnotnull AND a.attnum <> ALL (unvalidated.column_numbers),
           'is_generated', a.attgenerated <> '',
+          'has_default', a.atthasdef OR a.attidentity <> '',
           'type_members', {type_members},
           'is_virtual', a.attgenerated = 'v',
           'is_deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true)
@@ -40,6 +41,17 @@ SELECT pgland.escape_text(json_build_object(
         ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid LIMIT 1) AS key,
       (SELECT json_agg(pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1]) ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid)
         FROM pg_index i WHERE i.indrelid = c.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL) AS unique_keys,
+      (SELECT json_agg(json_build_object(
+          'columns', pgland.list_column_names(c.oid, CASE
+            WHEN i.indexprs IS NULL THEN i.indkey[0:i.indnkeyatts - 1]
+            WHEN strpos(i.indexprs, ':varattno 0 ') = 0 THEN i.indkey[0:i.indnkeyatts - 1] || ARRAY(
+              SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND strpos(i.indexprs, format(':varattno %s ', attnum)) > 0) END),
+          'is_partial', i.indpred IS NOT NULL OR NOT i.indisvalid OR i.indisexclusion,
+          'has_custom_equality', i.indexprs IS NOT NULL OR i.indisexclusion OR i.indnullsnotdistinct
+            OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
+            OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault)) ORDER BY i.indexrelid)
+        FROM pg_index i WHERE i.indrelid = c.oid AND (i.indisunique OR i.indisexclusion)
+          AND NOT (SELECT relispartition FROM pg_class WHERE oid = i.indexrelid)) AS conflict_keys,
       (SELECT pgland.list_column_names(c.oid, i.indkey[0:i.indnkeyatts - 1])
         FROM pg_index i WHERE i.indexrelid = pgland.find_identity_index(c.oid)) AS replica_identity,
       c.relreplident = 'f' AS has_full_identity,

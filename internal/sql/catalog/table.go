@@ -53,6 +53,8 @@ type Table struct {
 	Key []string `json:"key"`
 	// UniqueKeys has the columns of each valid unique index without expressions or a predicate. The primary key is the first.
 	UniqueKeys [][]string `json:"unique_keys"`
+	// ConflictKeys has each unique index and exclusion constraint that the table does not inherit from its parent.
+	ConflictKeys []ConflictKey `json:"conflict_keys"`
 	// ReplicaIdentity names the columns of the replica identity index.
 	ReplicaIdentity []string `json:"replica_identity"`
 	// HasFullIdentity is true for REPLICA IDENTITY FULL.
@@ -64,6 +66,16 @@ type Table struct {
 	// a partitioned table, which has no rows, and for a materialized view.
 	IsEnrolled bool     `json:"is_enrolled"`
 	Coverage   Coverage `json:"coverage"`
+}
+
+// ConflictKey is an index in which an inserted row can collide with another.
+type ConflictKey struct {
+	// Columns includes those that its expressions use.
+	Columns []string `json:"columns"`
+	// IsPartial is true if two rows can have equal values in Columns.
+	IsPartial bool `json:"is_partial"`
+	// HasCustomEquality is true if rows can collide although a value is NULL, or differs by the equality of its type.
+	HasCustomEquality bool `json:"has_custom_equality"`
 }
 
 // BaseColumns is a table's row type with the base type in place of each domain that can reject a stored value.
@@ -93,6 +105,8 @@ type Column struct {
 	OutputFunction string `json:"output_function"`
 	// IsGenerated is true for stored and virtual generated columns.
 	IsGenerated bool `json:"is_generated"`
+	// HasDefault is also true for identity and generated columns.
+	HasDefault bool `json:"has_default"`
 	// TypeMembers is a JSON object with the OID of each enum label, and the attributes of each composite type, at any depth of the type.
 	TypeMembers string `json:"type_members,omitempty"`
 	// IsVirtual is true for a virtual generated column, which is NULL in a captured row.

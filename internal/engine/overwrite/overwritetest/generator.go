@@ -64,6 +64,9 @@ type statementForm struct {
 	isTopLevel bool
 }
 
+// insertTemplate has the keys of all initial rows, and one other.
+const insertTemplate = `INSERT INTO {table} AS i (id, tier) SELECT n, 0 FROM generate_series(1, 5) n`
+
 const updateTemplate = `UPDATE {table} i SET {column} = {value} WHERE {rows} AND {condition}`
 
 // Forms selects the statements of generated proposals.
@@ -78,6 +81,10 @@ var (
 		{updateTemplate + ` AND EXISTS (SELECT FROM item_rates r WHERE r.id = 1)`, true},
 		{`DELETE FROM {table} i WHERE {rows} AND {condition}`, false},
 	}
+	StagedForms = append(Forms{
+		{insertTemplate + ` WHERE NOT EXISTS (SELECT FROM {table} WHERE id = n)`, false},
+		{insertTemplate + ` ON CONFLICT (id) DO UPDATE SET {column} = {value} WHERE {rows} AND {condition}`, true},
+	}, PlainForms...)
 	LoopForms = Forms{
 		{`DO $$ BEGIN FOR n IN 1..9 LOOP UPDATE {table} i SET {column} = {value} WHERE i.id = n AND {rows} AND {condition}; END LOOP; END $$`, false},
 	}
@@ -86,7 +93,7 @@ var (
 		{`SELECT execute_item_command($sql$` + updateTemplate + `$sql$)`, false},
 		{`MERGE INTO {table} i USING (SELECT) s ON {rows} WHEN MATCHED AND {condition} THEN UPDATE SET {column} = {value}`, true},
 		{`WITH updated AS (` + updateTemplate + ` RETURNING id) SELECT count(*) FROM updated`, true},
-	}, PlainForms...)
+	}, StagedForms...)
 )
 
 // statement has consentedColumn unless that is empty.
@@ -129,6 +136,9 @@ func drawScenario(random *rand.Rand, plan Plan) scenario {
 }
 
 func (s *scenario) addStatement(assigned assignment, form statementForm, rows string) {
+	if s.table == "keyless_items" && strings.HasPrefix(form.template, insertTemplate) {
+		form = PlainForms[0]
+	}
 	replacer := strings.NewReplacer("{table}", s.table, "{column}", assigned.column, "{value}", assigned.value, "{condition}", assigned.condition, "{rows}", rows)
 	added := statement{sql: replacer.Replace(form.template)}
 	isAssignedByTrigger := s.table == "stamped_items" && assigned.column == "price"
@@ -140,13 +150,13 @@ func (s *scenario) addStatement(assigned assignment, form statementForm, rows st
 
 // drawCustomerWrite returns a statement. If that is an update of table, its column starts with columnPrefix.
 func drawCustomerWrite(random *rand.Rand, table, columnPrefix string) string {
-	switch random.IntN(9) {
+	switch random.IntN(10) {
 	case 0:
 		return `UPDATE item_rates SET rate = rate + 5`
 	case 1:
 		values := drawElement(random, `100, 10, 'open', '{"plan": "trial"}'`, `NULL, NULL, NULL, NULL`, `7, 3, 'frozen', '{}'`)
 		return fmt.Sprintf(`INSERT INTO %s SELECT %d, 1, %s WHERE %[2]d NOT IN (SELECT id FROM %[1]s)`, table, 5+random.IntN(2), values)
-	case 2:
+	case 2, 3:
 		return fmt.Sprintf(`DELETE FROM %s WHERE id = %d`, table, 1+random.IntN(4))
 	}
 	// The further assignment changes the key, or makes the row match a condition on its tier.

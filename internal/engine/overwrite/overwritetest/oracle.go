@@ -62,6 +62,13 @@ func (s *scenario) findLostWrite(rehearsal, landing history) string {
 			}
 		}
 	}
+	for id := range landing.getLast() {
+		_, existed := rehearsal.getFirst()[id]
+		_, exists := landing.getFirst()[id]
+		if existed && !exists && s.allowedColumn != "*" {
+			return fmt.Sprintf("the deleted row %d was inserted again", id)
+		}
+	}
 	return ""
 }
 

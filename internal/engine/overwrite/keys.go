@@ -1,0 +1,342 @@
+package overwrite
+
+// This file refuses the insert of a unique key that a row had at the rehearsal, and that none has now.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pgland/pgland/internal/control/declaration"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
+)
+
+// InsertAnalysis describes the inserts into one root table.
+type InsertAnalysis struct {
+	// GeneratedColumns lists the columns to which each gives a new value, and DefaultColumns those that each leaves to their default.
+	GeneratedColumns []string `json:"generated_columns,omitempty"`
+	DefaultColumns   []string `json:"default_columns,omitempty"`
+}
+
+// KeyBaseline describes the values of one unique key at the rehearsal.
+type KeyBaseline struct {
+	Columns []string `json:"columns"`
+	Format  string   `json:"format"`
+	// ExistingHashes has values that rows had, and InsertedHashes values that the rehearsal inserted.
+	ExistingHashes hashList `json:"existing_hashes,omitempty"`
+	InsertedHashes hashList `json:"inserted_hashes,omitempty"`
+	// IsRead is true if the analysis shows both an insert into the table and a read of it.
+	IsRead bool `json:"is_read,omitempty"`
+	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
+	IsComplete bool `json:"is_complete,omitempty"`
+	// Maximum, unless it is empty, is the greatest value of the first column in the other rows, in the canonical form of its class.
+	Maximum string `json:"maximum,omitempty"`
+}
+
+func (k *KeyBaseline) canRefuse() bool { return !k.IsComplete || len(k.ExistingHashes) > 0 }
+
+// hashList has sorted hashes of keyHashBytes each.
+type hashList []byte
+
+func newHashList(hashes []uint64) (list hashList) {
+	slices.Sort(hashes)
+	for _, hash := range slices.Compact(hashes) {
+		list = binary.BigEndian.AppendUint64(list, hash)
+	}
+	return list
+}
+
+func (l hashList) hasHash(hash uint64) bool {
+	count := len(l) / keyHashBytes
+	getHash := func(index int) uint64 { return binary.BigEndian.Uint64(l[index*keyHashBytes:]) }
+	index := sort.Search(count, func(index int) bool { return getHash(index) >= hash })
+	return index < count && getHash(index) == hash
+}
+
+// keyClasses is by [catalog.Column.OutputFunction]. Values of any other type can be equal although their text differs.
+var keyClasses = map[string]filter.Class{
+	"int2out": filter.ClassNumber, "int4out": filter.ClassNumber, "int8out": filter.ClassNumber, "numeric_out": filter.ClassNumber,
+	"date_out": filter.ClassDate, "timestamp_out": filter.ClassTimestamp, "timestamptz_out": filter.ClassTimestampTZ, "bpcharout": filter.ClassPaddedText,
+	"textout": filter.ClassText, "varcharout": filter.ClassText, "uuid_out": filter.ClassText, "enum_out": filter.ClassText,
+	"boolout": filter.ClassText, "byteaout": filter.ClassText, "inet_out": filter.ClassText, "time_out": filter.ClassText,
+}
+
+// insertedKey is a unique key of which the file can insert a value that is not generated.
+type insertedKey struct {
+	columns []column
+	format  string
+	// isWhole is true if no two rows have equal values, and isExact if rows can collide only if their hashes are equal.
+	isWhole bool
+	isExact bool
+	// hasDefault is true if its only column has a default, so that its value does not identify a row across executions.
+	hasDefault bool
+	// rehearsed is nil if the rule has no baseline.
+	rehearsed *KeyBaseline
+}
+
+func (k *insertedKey) listColumnNames() (names []string) {
+	for _, keyColumn := range k.columns {
+		names = append(names, keyColumn.name)
+	}
+	return names
+}
+
+func (k *insertedKey) selectValues(row []value) (values []value) {
+	for _, keyColumn := range k.columns {
+		values = append(values, row[keyColumn.index])
+	}
+	return values
+}
+
+// hashValues takes a value for each of k.columns. It returns false if a NULL keeps them from colliding.
+func (k *insertedKey) hashValues(values []value) (hash uint64, canCollide bool) {
+	var encoded []byte
+	for position, cell := range values {
+		if cell.isNull && k.isExact {
+			return 0, false
+		}
+		canonical, isCanonical := k.columns[position].class.Canonicalize([]byte(cell.text))
+		if isCanonical {
+			cell.text = string(canonical)
+		}
+		encoded = appendField(encoded, cell.text)
+	}
+	return xxhash.Sum64(encoded), true
+}
+
+// mayInsert reports whether the file can insert into root.
+func (r *Rule) mayInsert(root *catalog.Table) bool {
+	_, hasInsert := r.Analysis.Inserts[root.QualifiedName]
+	return hasInsert || r.Analysis.HasHiddenWrites
+}
+
+// mayRead reports whether the rows of root can determine what the file inserts.
+func (r *Rule) mayRead(root *catalog.Table) bool {
+	return r.Analysis.HasHiddenReads || slices.Contains(r.Analysis.ReadTables, root.QualifiedName)
+}
+
+// listInsertedKeys returns the keys of root that the rule protects.
+func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
+	if !r.mayInsert(root) || r.allowsTable(root) {
+		return nil
+	}
+	addKey := func(names []string, isWhole, isExact bool) {
+		key := r.newInsertedKey(root, names, isWhole, isExact)
+		if len(names) > 0 && r.protectsKey(root, key) && !slices.ContainsFunc(keys, func(other insertedKey) bool { return other.format == key.format }) {
+			keys = append(keys, key)
+		}
+	}
+	for _, leaf := range slices.Concat([]*catalog.Table{root}, r.catalog.ListLeaves(root.OID)) {
+		for _, index := range leaf.ConflictKeys {
+			if leaf.RootOID == root.OID {
+				addKey(index.Columns, leaf == root && !index.IsPartial, !index.HasCustomEquality)
+			}
+		}
+	}
+	return keys
+}
+
+func (r *Rule) newInsertedKey(root *catalog.Table, names []string, isWhole, isExact bool) insertedKey {
+	key := insertedKey{isWhole: isWhole, isExact: isExact}
+	for _, name := range names {
+		index := root.FindColumn(name)
+		definition := root.Columns[index]
+		key.columns = append(key.columns, column{name: name, index: index, kind: getValueKind(definition), class: keyClasses[definition.OutputFunction]})
+		key.format += fmt.Sprintf("%q %s;", name, getValueFormat(r.catalog, definition))
+		key.isExact = key.isExact && keyClasses[definition.OutputFunction] != "" && definition.IsDeterministic
+		key.hasDefault = len(names) == 1 && definition.HasDefault && !definition.IsGenerated && getValueKind(definition) != kindDate
+	}
+	key.format += fmt.Sprint(key.isWhole, key.isExact)
+	return key
+}
+
+func (r *Rule) protectsKey(root *catalog.Table, key insertedKey) bool {
+	names := key.listColumnNames()
+	inserts := r.Analysis.Inserts[root.QualifiedName]
+	isGenerated := slices.ContainsFunc(names, func(name string) bool {
+		return slices.Contains(inserts.GeneratedColumns, name) || key.hasDefault && slices.Contains(inserts.DefaultColumns, name)
+	})
+	isAllowed := matchesAll(names, func(name string) bool {
+		return r.hasDirective(root, name) || r.declarations.HasColumn(declaration.Overwrite, root.QualifiedName, name)
+	})
+	// Many rows can share a value of a partial key, so only a file that reads them can depend on one.
+	return !isAllowed && (!isGenerated || r.Analysis.HasHiddenWrites) && (key.isWhole || r.mayRead(root))
+}
+
+// listRecordedKeys returns those of listInsertedKeys for which a [Recorder] needs every write to root.
+func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
+	rehearsed := r.Baseline.findTable(root)
+	_, hasVisibleInsert := r.Analysis.Inserts[root.QualifiedName]
+	for _, key := range r.listInsertedKeys(root) {
+		if rehearsed != nil {
+			key.rehearsed = rehearsed.findKey(key.format)
+		}
+		// Hidden code depended on no row of a table that the rehearsal did not use.
+		if r.Baseline != nil && key.rehearsed == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
+			key.rehearsed = &KeyBaseline{}
+		}
+		if r.Baseline == nil && r.mayRead(root) || key.rehearsed != nil && key.rehearsed.canRefuse() {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// ComparesInserts reports whether an insert into root can break the rule.
+func (r *Rule) ComparesInserts(root *catalog.Table) bool { return len(r.listRecordedKeys(root)) > 0 }
+
+// ReplacesRows is [TableBaseline.HasReplacedRows] of root.
+func (r *Rule) ReplacesRows(root *catalog.Table) bool {
+	rehearsed := r.Baseline.findTable(root)
+	return rehearsed != nil && rehearsed.HasReplacedRows
+}
+
+func (t *TableBaseline) findKey(format string) *KeyBaseline {
+	index := slices.IndexFunc(t.Keys, func(key KeyBaseline) bool { return key.Format == format })
+	if index < 0 {
+		return nil
+	}
+	return &t.Keys[index]
+}
+
+// keyID identifies one of table.insertedKeys.
+type keyID struct {
+	rootOID uint32
+	format  string
+}
+
+// keyRecord has the hashes of the values of one key in an execution's writes.
+type keyRecord struct {
+	// oldHashes is of the rows that it updated or deleted. Only a rehearsal has insertedHashes.
+	oldHashes      map[uint64]bool
+	insertedHashes []uint64
+	isTruncated    bool
+}
+
+func (k *keyRecord) clone() *keyRecord {
+	return &keyRecord{oldHashes: maps.Clone(k.oldHashes), insertedHashes: slices.Clip(k.insertedHashes), isTruncated: k.isTruncated}
+}
+
+func (r *Recorder) getKeyRecord(root *table, key insertedKey) *keyRecord {
+	id := keyID{root.OID, key.format}
+	if r.keyRecords[id] == nil {
+		r.keyRecords[id] = &keyRecord{oldHashes: map[uint64]bool{}}
+	}
+	return r.keyRecords[id]
+}
+
+// recordOldKeys takes the values of a row before its first write.
+func (r *Recorder) recordOldKeys(root *table, row []value) {
+	for _, key := range root.insertedKeys {
+		record := r.getKeyRecord(root, key)
+		hash, canCollide := key.hashValues(key.selectValues(row))
+		if canCollide && len(record.oldHashes) >= r.rule.Limits.KeyCount {
+			record.isTruncated = true
+		} else if canCollide {
+			record.oldHashes[hash] = true
+		}
+	}
+}
+
+// recordNewKeys takes an insert that replaces no deleted row.
+func (r *Recorder) recordNewKeys(insert Write) error {
+	root := r.getTable(insert.Table)
+	if len(root.insertedKeys) == 0 {
+		return nil
+	}
+	row, err := root.parseVersion(version{insert.Table, *insert.After})
+	if err != nil {
+		return err
+	}
+	if r.rule.Baseline != nil {
+		if found := r.findReinsertion(root, insert.Table, row); found != nil {
+			r.comparison.untracked.addViolation(found)
+			r.comparison.summary = nil
+		}
+		return nil
+	}
+	for _, key := range root.insertedKeys {
+		record := r.getKeyRecord(root, key)
+		hash, canCollide := key.hashValues(key.selectValues(row))
+		if canCollide && !record.oldHashes[hash] && len(record.insertedHashes) < r.rule.Limits.KeyCount {
+			record.insertedHashes = append(record.insertedHashes, hash)
+		}
+	}
+	return nil
+}
+
+// findReinsertion returns nil unless a key of row, which a landing inserts into leaf, may be that of a row that someone has deleted.
+func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value) *violation {
+	var existingColumns, unknownColumns []column
+	isRehearsedRow := false
+	for _, key := range root.insertedKeys {
+		values := key.selectValues(row)
+		hash, canCollide := key.hashValues(values)
+		isAllowed := matchesAll(key.columns, func(keyColumn column) bool { return r.rule.hasDirective(leaf, keyColumn.name) })
+		switch {
+		case !canCollide || isAllowed || r.getKeyRecord(root, key).oldHashes[hash]:
+		case key.rehearsed.InsertedHashes.hasHash(hash):
+			isRehearsedRow = isRehearsedRow || key.isWhole && !key.hasDefault
+		case key.rehearsed.ExistingHashes.hasHash(hash):
+			existingColumns = append(existingColumns, key.columns...)
+		case !key.rehearsed.IsComplete && !r.isNewKey(key, values):
+			unknownColumns = append(unknownColumns, key.columns...)
+		}
+	}
+	if isRehearsedRow { // Its other keys are generated.
+		unknownColumns = nil
+	}
+	columns := slices.Concat(existingColumns, unknownColumns)
+	if len(columns) == 0 {
+		return nil
+	}
+	found := &violation{table: root, key: root.formatRowKey(row), columns: columns, current: row[columns[0].index], insertion: insertionOfUnknownKey}
+	if len(existingColumns) > 0 {
+		found.insertion = insertionOfDeletedKey
+	}
+	return found
+}
+
+// isNewKey reports whether values of key, whose baseline is incomplete, are later than the rehearsal.
+func (r *Recorder) isNewKey(key insertedKey, values []value) bool {
+	for position, cell := range values {
+		kind := key.columns[position].kind
+		if kind != kindDate && r.clock.isStamp(value{isNull: true}, cell, kind) {
+			return true
+		}
+	}
+	if key.rehearsed.Maximum == "" {
+		return key.hasDefault && r.rule.Analysis.HasHiddenWrites
+	}
+	class := key.columns[0].class
+	canonical, isCanonical := class.Canonicalize([]byte(values[0].text))
+	return isCanonical && class.Compare(canonical, []byte(key.rehearsed.Maximum)) > 0
+}
+
+// insertion says why an insert does not pass. It is zero for another write.
+type insertion int
+
+const (
+	insertionOfDeletedKey insertion = iota + 1
+	insertionOfUnknownKey
+)
+
+func (v *violation) describeInsertion() string {
+	var names []string
+	for _, keyColumn := range v.columns {
+		if name := formatColumnName(keyColumn.name); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	action := fmt.Sprintf("the change would insert a row into %s whose key (%s)", v.table.QualifiedName, strings.Join(names, ", "))
+	if v.insertion == insertionOfDeletedKey {
+		return action + " someone has deleted or changed since the rehearsal"
+	}
+	return action + " the rehearsal did not insert, and someone may have deleted since, because the rehearsal has no comparable list of the table's keys"
+}
