@@ -293,7 +293,7 @@ func (j *landingJob) classifyAttempt(current *workspaces) attemptClass {
 // it, while the proposal has no transaction and delays no other. It returns a
 // refusal after contention_timeout.
 func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error {
-	if current.plan.Strategy == model.StrategyDirect || (current.staged != nil && current.request.VerifyInFence == nil) {
+	if current.plan.Strategy == model.StrategyDirect && current.request.VerifyBeforeCommit == nil || (current.staged != nil && current.request.VerifyInFence == nil) {
 		return nil
 	}
 	startedAt := time.Now()

@@ -69,6 +69,8 @@ type Scheduler struct {
 	landings   workerSet
 	// seriesRehearsals has a *seriesRehearsal for the ID of each series that this server lands.
 	seriesRehearsals sync.Map
+	// moveGuards has a *series.MoveGuard for the same IDs. It outlasts a job that fails and is claimed again.
+	moveGuards sync.Map
 }
 
 // New returns a Scheduler that is not yet running.

@@ -39,6 +39,11 @@ func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
 		return t.land(ctx, job)
 	}
 	defer t.seriesRehearsals.Delete(job.ProposalID)
+	defer func() {
+		closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		_ = t.closeMoveGuards(closeContext) // A guard that remains is closed at the end of a later job.
+	}()
 	if job.IsMigration {
 		err = (&migrationJob{seriesJob: seriesJob{term: t, Job: job}}).run(ctx)
 	} else {
@@ -139,6 +144,9 @@ func (j *seriesJob) bindDivision(ctx context.Context) error {
 	tables, err := catalog.Load(ctx, j.session.GetConnection())
 	if err == nil {
 		j.division, err = series.Bind(ctx, j.session.GetConnection(), tables, file)
+	}
+	if err == nil {
+		j.getMoveGuard(j.ProposalID).SetDivision(j.division)
 	}
 	return err
 }

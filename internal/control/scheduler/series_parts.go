@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -128,6 +129,43 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	request.VerifyDefinitions = getKeyRange(j.Job).Key.VerifySignature
 	request.AuthorEvidence = new(*request.AuthorEvidence)
 	request.AuthorEvidence.Baseline = rehearsed.baseline
+	guard := j.getMoveGuard(j.SeriesID)
+	keyRange := getKeyRange(j.Job)
+	showsKeys := slices.Contains(j.newest.evidence.ReadableTables, keyRange.Key.Table)
+	request.VerifyBeforeCommit = func(ctx context.Context) error {
+		err := guard.VerifyPart(ctx, keyRange, showsKeys)
+		if errors.Is(err, series.ErrKeyMoved) {
+			return &landing.ContentionError{Kind: landing.ContentionConflict, Detail: err.Error()}
+		}
+		return err
+	}
+	return nil
+}
+
+// getMoveGuard returns the guard of a series, which closeMoveGuards closes.
+func (s *Scheduler) getMoveGuard(seriesID string) *series.MoveGuard {
+	created := series.NewMoveGuard(s.index)
+	entry, existed := s.moveGuards.LoadOrStore(seriesID, created)
+	if existed {
+		created.Close()
+	}
+	guard, _ := entry.(*series.MoveGuard)
+	return guard
+}
+
+// closeMoveGuards closes the guard of each series that has a verdict.
+func (s *Scheduler) closeMoveGuards(ctx context.Context) error {
+	for seriesID, entry := range s.moveGuards.Range {
+		var isOpen bool
+		err := s.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.proposals WHERE id = $1 AND state NOT IN ('landed', 'refused'))`, seriesID).Scan(&isOpen)
+		if err != nil {
+			return err
+		}
+		if guard, isGuard := entry.(*series.MoveGuard); isGuard && !isOpen {
+			guard.Close()
+			s.moveGuards.Delete(seriesID)
+		}
+	}
 	return nil
 }
 

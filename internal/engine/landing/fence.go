@@ -136,6 +136,9 @@ func (a *attempt) validateReads(ctx context.Context) error {
 	if err == nil && a.request.VerifyInFence != nil {
 		err = a.request.VerifyInFence(ctx)
 	}
+	if err == nil && a.request.VerifyBeforeCommit != nil {
+		err = a.request.VerifyBeforeCommit(ctx)
+	}
 	return err
 }
 

@@ -73,6 +73,7 @@ type Index struct {
 	coverage    *coverage
 	transaction transaction
 	watches     map[*Watch]bool
+	moveWatches []*MoveWatch
 	watchBytes  int
 	router      router
 	rates       rateTracker
@@ -168,6 +169,9 @@ func (x *Index) ApplyChange(change *changefeed.Change) {
 	x.rates.countChange(change)
 	if change.Operation != changefeed.OperationSchemaChange {
 		x.router.routeChange(x.transaction, change)
+		for _, watch := range x.moveWatches {
+			watch.applyChange(x.transaction, change)
+		}
 		return
 	}
 	for watch := range x.watches {

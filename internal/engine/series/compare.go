@@ -20,12 +20,12 @@ import (
 // comparedRangeCount is the number of ranges of equal size that a rehearsal executes.
 const comparedRangeCount = 16
 
-// deferredConstraintsQuery lists the INITIALLY DEFERRED constraints that SET CONSTRAINTS can name. It rejects a name that one which is not deferrable shares.
+// deferredConstraintsQuery lists the INITIALLY DEFERRED constraints that SET CONSTRAINTS can name. It omits a name that any other constraint shares.
 const deferredConstraintsQuery = `
 	SELECT coalesce(pg_catalog.string_agg(name, ', '), '') FROM (
 	  SELECT pg_catalog.format('%I.%I', nspname, conname) AS name FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
 	  WHERE pg_catalog.has_schema_privilege(n.oid, 'USAGE') AND pgland.is_user_schema(nspname) AND NOT pg_catalog.starts_with(conname, 'pgland_')
-	  GROUP BY 1 HAVING pg_catalog.bool_or(condeferred) AND pg_catalog.bool_and(condeferrable)) constraints`
+	  GROUP BY 1 HAVING pg_catalog.bool_and(condeferred)) constraints`
 
 // Rehearse rehearses the file as written in session, which is connected to a branch, and then in parts.
 func (d *Division) Rehearse(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) (*rehearsal.Rehearsal, error) {
@@ -58,6 +58,9 @@ func (d *Division) compareParts(ctx context.Context, rehearsed *rehearsal.Rehear
 		return d.newRefusal("the file", d.file.Batch.Line, fmt.Errorf("every part would change %s", rehearsed.Result.Objects[0].Name))
 	}
 	expected, middleKey, err := d.computeDigest(ctx, replay.Transaction)
+	if err == nil {
+		err = d.verifyRowDependencies(ctx, replay.Transaction)
+	}
 	if err == nil {
 		err = replay.Rewind(ctx)
 	}

@@ -224,6 +224,13 @@ func (r KeyRange) Describe() string {
 // convertQueryError returns a refusal if the role's query for keys is invalid or not permitted.
 func convertQueryError(err error, key Key) error {
 	failure, isSQLError := errors.AsType[*pgconn.PgError](err)
+	if isSQLError && failure.Code == pgerrcode.ReadOnlySQLTransaction {
+		return &model.Refusal{
+			Reason: model.ReasonUnsupported, Table: key.Table,
+			Message: fmt.Sprintf("a policy of %s writes, but a series lists the table's keys in a read-only transaction: %s", key.Table, failure.Message),
+			Hint:    "Remove `-- pgland:batch` to land the file atomically.",
+		}
+	}
 	if !isSQLError || !strings.HasPrefix(failure.Code, "42") {
 		return err
 	}

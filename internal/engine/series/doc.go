@@ -14,4 +14,5 @@
 //     writes. With 1 to 3, the landed ranges have no gap and no overlap.
 //  5. Only the forms in restrict.go are divided, and only if no part can read what another
 //     writes. [Division.Rehearse] also compares the parts with the file on a branch.
+//  6. No part commits after the change feed has delivered a change of a key across the cursor. See key_moves.go.
 package series

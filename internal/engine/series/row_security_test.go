@@ -48,3 +48,14 @@ func TestRangesHaveTheKeysThatTheFilesSettingsShow(t *testing.T) {
 		})
 	}
 }
+
+func TestPolicyThatWritesIsRefused(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY, points int DEFAULT 0);
+		INSERT INTO accounts SELECT generate_series(1, 100);
+		CREATE TABLE access_log (account_id int);
+		CREATE FUNCTION log_access(int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN INSERT INTO access_log VALUES ($1); RETURN true; END';
+		ALTER TABLE accounts ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY logged ON accounts USING (log_access(id))`)
+	require.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch accounts\nUPDATE accounts SET points = points + 1"), "unsupported: a policy of public.accounts writes")
+}

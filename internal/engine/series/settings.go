@@ -55,9 +55,9 @@ func (d *Division) listSettingScripts() (scripts []string, err error) {
 	return slices.Compact(scripts), nil
 }
 
-// runWithSettings calls read after script and keyFormatSQL, in a savepoint that it rolls back.
+// runWithSettings calls read after script and keyFormatSQL, in a read-only savepoint that it rolls back.
 func runWithSettings(ctx context.Context, connection *pgx.Conn, script string, read func() error) error {
-	_, err := connection.Exec(ctx, "SAVEPOINT pgland_keys;"+script+keyFormatSQL)
+	_, err := connection.Exec(ctx, "SAVEPOINT pgland_keys; SET LOCAL transaction_read_only = on;"+script+keyFormatSQL)
 	if err == nil {
 		err = read()
 	}

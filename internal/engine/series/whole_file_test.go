@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
-	"github.com/pgland/pgland/internal/engine/series"
-	"github.com/pgland/pgland/model"
 )
 
 func TestValueOfTheWholeFileIsNotComputedInEachPart(t *testing.T) {
@@ -74,27 +72,26 @@ func TestRehearsalDefersAConstraintThatSharesItsName(t *testing.T) {
 	t.Skip("expected failure: the rehearsal checks the deferred constraint at once in each part but the first")
 }
 
-// This is expected to fail: the rehearsal's ranges have other bounds than the parts that land.
+// The compared ranges have no bound between the keys 1000 and 1001, but the parts that land can.
 func TestRehearsalFindsASelfReferenceAcrossAPartBound(t *testing.T) {
 	t.Parallel()
-	const source = "-- pgland:batch nodes\nDELETE FROM nodes"
-	database := installtest.NewDatabase(t, `CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes); CREATE INDEX ON nodes (parent_id);
-		INSERT INTO nodes SELECT n, CASE n WHEN 1001 THEN 1000 END FROM generate_series(1, 1200) n;`)
-	require.NoError(t, rehearseSource(t, database, source))
-	connection := connectRunner(t, database).GetConnection()
-	division, err := bindSource(t, connection, source)
-	require.NoError(t, err)
-	var previous *series.KeyRange
-	executeNextPart := func() error {
-		keyRange, err := division.FindNextRange(t.Context(), connection, previous, series.FindNextStep(nil, model.Result{}).KeyCount)
-		require.NoError(t, err)
-		previous = &keyRange
-		sql, err := division.FormatPart(keyRange)
-		require.NoError(t, err)
-		_, err = database.Connect(t).Exec(t.Context(), sql)
-		return err
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE nodes (id int PRIMARY KEY, code int UNIQUE DEFERRABLE, name text UNIQUE, parent_id int REFERENCES nodes, peer text REFERENCES nodes (name));
+		CREATE INDEX ON nodes (parent_id); CREATE INDEX ON nodes (peer);
+		INSERT INTO nodes SELECT n, CASE n WHEN 1000 THEN 1999 ELSE 2 * n - 2 END, NULL, CASE n WHEN 1001 THEN 1000 WHEN 5 THEN 6 END FROM generate_series(1, 1200) n;`)
+	for sql, isRefused := range map[string]bool{
+		`DELETE FROM nodes`:                                                    true,
+		`DELETE FROM nodes WHERE id < 900`:                                     false,
+		`UPDATE nodes SET code = code + 1`:                                     true,
+		`UPDATE nodes SET code = code - 1`:                                     false,
+		`UPDATE nodes SET name = id, peer = CASE id WHEN 1000 THEN '1001' END`: true,
+		`UPDATE nodes SET name = id, peer = CASE id WHEN 1000 THEN '999' END`:  false,
+	} {
+		err := rehearseSource(t, database, "-- pgland:batch nodes\n"+sql)
+		if isRefused {
+			assert.ErrorContains(t, err, "a later part", sql)
+		} else {
+			assert.NoError(t, err, sql)
+		}
 	}
-	require.NoError(t, executeNextPart())
-	require.ErrorContains(t, executeNextPart(), "nodes_parent_id_fkey")
-	t.Skip("expected failure: the rehearsal passed, but the second part deletes a row that the third references")
 }

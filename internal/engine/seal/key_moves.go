@@ -1,0 +1,131 @@
+package seal
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/pgland/pgland/internal/cluster/changefeed"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
+)
+
+// maxKeyMoves limits the memory of one [MoveWatch].
+const maxKeyMoves = 200_000
+
+// KeyMove is a commit's change of a row's key. It has the text of each column.
+type KeyMove struct {
+	Old []string
+	New []string
+}
+
+// MoveWatch collects the changes of one table's key. It continues after an interruption
+// of the change feed, and omits the commits that the feed did not deliver.
+type MoveWatch struct {
+	index *Index
+	// The index's mutex guards the remaining fields.
+	source         KeySource
+	moves          []KeyMove
+	hasUnknownRows bool
+	// deletion is the table's last change if that is a delete. A move to another partition continues with an insert.
+	deletion struct {
+		transactionID uint64
+		leafOID       uint32
+		key           []string
+	}
+}
+
+// WatchMoves returns a watch of the commits that the feed delivers from now on. The caller must set its source, and close it.
+func (x *Index) WatchMoves() *MoveWatch {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	watch := &MoveWatch{index: x}
+	x.moveWatches = append(x.moveWatches, watch)
+	return watch
+}
+
+// SetSource replaces the watched leaves and columns.
+func (w *MoveWatch) SetSource(source KeySource) {
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	w.source = source
+	w.source.Leaves = slices.Sorted(slices.Values(source.Leaves))
+}
+
+// Close ends the watch.
+func (w *MoveWatch) Close() {
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	w.index.moveWatches = slices.DeleteFunc(w.index.moveWatches, func(other *MoveWatch) bool { return other == w })
+}
+
+// TakeMoves waits for the feed, if that is streaming, and removes the moves so far from w.
+// hasUnknownRows is true once a commit has written rows whose keys w lacks.
+func (w *MoveWatch) TakeMoves(ctx context.Context) (moves []KeyMove, hasUnknownRows bool, err error) {
+	x := w.index
+	x.mutex.Lock()
+	feed := x.feed
+	x.mutex.Unlock()
+	_, err = feed.Sync(ctx)
+	if err != nil && !errors.Is(err, changefeed.ErrNotStreaming) {
+		return nil, false, err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	moves = w.moves
+	w.moves = nil
+	return moves, w.hasUnknownRows, nil
+}
+
+func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
+	if _, isWatched := slices.BinarySearch(w.source.Leaves, change.RelationOID); !isWatched {
+		return
+	}
+	deletion := w.deletion
+	w.deletion.key = nil
+	switch change.Operation {
+	case changefeed.OperationKeyless:
+		w.hasUnknownRows = w.hasUnknownRows || !change.IsDeleteOnly
+	case changefeed.OperationUpdate:
+		if change.Old != nil {
+			oldKey := w.readKey(change.Relation, change.Old, nil)
+			w.addMove(oldKey, w.readKey(change.Relation, change.New, oldKey))
+		}
+	case changefeed.OperationDelete:
+		if len(w.source.Leaves) > 1 {
+			w.deletion.transactionID = commit.id
+			w.deletion.leafOID = change.RelationOID
+			w.deletion.key = w.readKey(change.Relation, change.Old, nil)
+		}
+	case changefeed.OperationInsert:
+		if deletion.key != nil && deletion.transactionID == commit.id && deletion.leafOID != change.RelationOID {
+			w.addMove(deletion.key, w.readKey(change.Relation, change.New, nil))
+		}
+	default:
+	}
+}
+
+// readKey takes an unchanged value from oldKey. It returns nil if tuple lacks a value.
+func (w *MoveWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tuple, oldKey []string) []string {
+	key := make([]string, len(w.source.Columns))
+	for position, name := range w.source.Columns {
+		index := filter.FindColumn(relation, name)
+		switch {
+		case index >= 0 && tuple[index].Kind == changefeed.ValueText:
+			key[position] = string(tuple[index].Text)
+		case index >= 0 && tuple[index].Kind == changefeed.ValueUnchanged && oldKey != nil:
+			key[position] = oldKey[position]
+		default:
+			return nil
+		}
+	}
+	return key
+}
+
+func (w *MoveWatch) addMove(oldKey, newKey []string) {
+	switch {
+	case oldKey == nil || newKey == nil || len(w.moves) >= maxKeyMoves:
+		w.hasUnknownRows = true
+	case !slices.Equal(oldKey, newKey):
+		w.moves = append(w.moves, KeyMove{Old: oldKey, New: newKey})
+	}
+}

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+// The first part has the keys up to 1000. A lock keeps the second from landing until the key has changed.
+func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
+	t.Parallel()
+	const columns = `(id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text NOT NULL DEFAULT 'open')`
+	const plainSQL = `CREATE TABLE wallets ` + columns
+	const partitionedSQL = plainSQL + ` PARTITION BY RANGE (id);
+		CREATE TABLE first_wallets PARTITION OF wallets FOR VALUES FROM (0) TO (2000); CREATE TABLE other_wallets PARTITION OF wallets DEFAULT`
+	h := newHarness(t)
+	for _, test := range []struct {
+		schemaSQL      string
+		customerSQL    string
+		expectedReason model.Reason
+	}{
+		{plainSQL, `UPDATE wallets SET id = 3001 WHERE id = 20`, model.ReasonDrift},
+		{plainSQL, `UPDATE wallets SET id = 21 WHERE id = 3000`, model.ReasonDrift},
+		{plainSQL, `UPDATE wallets SET id = 9000 WHERE id = 3000`, model.ReasonDrift},
+		{partitionedSQL, `UPDATE wallets SET id = 3001 WHERE id = 20`, model.ReasonDrift},
+		{plainSQL, `UPDATE wallets SET id = id + 1 WHERE id IN (20, 3000)`, ""},
+	} {
+		h.execute(`DROP TABLE IF EXISTS wallets; ` + test.schemaSQL + `; INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
+		id := h.rehearseAfter("", pointSource).ID
+		lock := h.lockRows("wallets WHERE id = 1002")
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL("SELECT true FROM wallets WHERE id = 20 AND points = 1")
+		_, err = lock.Exec(h.ctx, test.customerSQL)
+		require.NoError(t, err)
+		require.NoError(t, lock.Commit(h.ctx))
+		h.landWithReason(id, test.expectedReason)
+		require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points > 1 OR points = 0 AND $1", test.expectedReason == ""), test.customerSQL)
+	}
+}
