@@ -154,7 +154,7 @@ func TestTypedCaptureOmitsOnlyStampedRowsFromTheBaseline(t *testing.T) {
 		  CASE WHEN n = 200 THEN timestamptz '3000-01-01' ELSE '2020-01-01' END, repeat('x', n / 200 * 1000) FROM generate_series(1, 200) n`))
 	for assignments, listsLastRow := range map[string]bool{
 		`updated_at = clock_timestamp()`:                                      false,
-		`updated_at = now(), modified_at = now() AT TIME ZONE 'UTC'`:              false,
+		`updated_at = now(), modified_at = now() AT TIME ZONE 'UTC'`:          false,
 		`updated_at = CASE WHEN id < 200 THEN now() END`:                      true,
 		`updated_at = now() + id / 200 * interval '1 day'`:                    true,
 		`updated_at = now() - id / 200 * interval '1 day'`:                    true,

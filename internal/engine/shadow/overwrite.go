@@ -47,14 +47,14 @@ func (p *plan) reinsertsRows(t *table) bool {
 // formatComparedInserts is formatComparedWrites for the rows of added.
 func (p *plan) formatComparedInserts(added *fragment) string {
 	t := added.table
-	hasLiveRow := "false"
+	liveRowTests := []string{"false"}
 	for _, key := range t.UniqueKeys {
 		if p.reinsertsRows(t) {
-			hasLiveRow += fmt.Sprintf(` OR EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0)`, t.QualifiedName, joinColumns("t", key), joinColumns("s", key))
+			liveRowTests = append(liveRowTests, fmt.Sprintf(`EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0)`, t.QualifiedName, joinColumns("t", key), joinColumns("s", key)))
 		}
 	}
 	return fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, pgland.format_record(ROW(%s))::text, true, %s FROM %s s`,
-		t.OID, added.lastPosition, joinColumns("s", t.ListColumnNames()), hasLiveRow, added.getName(workspace{schema: temporarySchema}))
+		t.OID, added.lastPosition, joinColumns("s", t.ListColumnNames()), strings.Join(liveRowTests, " OR "), added.getName(workspace{schema: temporarySchema}))
 }
 
 // formatComparedUpdates is formatComparedWrites for the updates and deletes.
