@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** `BEGIN` and `COMMIT` were ignored, and each statement or subcommand became its own part.
 
-**Fix.** The rehearsal executes a block's consecutive schema statements in one transaction, classifies their steps, and combines all that change a write's result into one fence. A replacement is built first, under its marker. Other gaps are refused with both lines. A column whose constraints are outstanding has a comment, by which a repetition completes it.
+**Fix.** The rehearsal executes a block's consecutive schema statements in one transaction, classifies their steps, and combines all that change a write's result into one fence. A replacement is built first, under its marker. The drop of a foreign key that the block adds again moves to that addition. Other gaps are refused with both lines. A column whose constraints are outstanding has a comment, by which a repetition completes it.
 
 **Rejected or failed attempts.** One fence for all consecutive statements: a block that creates many tables would hold its locks for too long. Additions therefore stay separate parts.
 

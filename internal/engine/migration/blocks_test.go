@@ -37,12 +37,13 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"copy and delete":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
 		"rename and scale":     {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
 		"unvalidated check":    {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
+		"suspended cascade":    {"ALTER TABLE events DROP CONSTRAINT own_account;\nDELETE FROM accounts WHERE id = 0;\nALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts;", 3, 4},
 		"rule before default":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
 		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');", 3, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.runPsqlOnBoth(triggerSchemaSQL)
+			runPsql(t, f.branch, triggerSchemaSQL+`ALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE`)
 			refusal := requireRefusal(t, f.rehearseMigration("BEGIN;\n"+test.sql+"\nCOMMIT;"), model.ReasonUnsupported)
 			require.Contains(t, refusal.Message, fmt.Sprintf("lines %d and %d", test.earlierLine, test.laterLine))
 			require.Contains(t, refusal.Hint, "COMMIT")
@@ -77,6 +78,9 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		  ALTER TABLE accounts ALTER plan_id SET NOT NULL; ALTER TABLE accounts ALTER plan_id DROP DEFAULT; COMMIT;`, 3},
 		{"BEGIN;" + replacedTriggerSQL + `CREATE TABLE notes (id int); CREATE UNIQUE INDEX ON notes (id); GRANT SELECT ON notes TO PUBLIC;
 		  ALTER TABLE accounts ADD note_id int REFERENCES notes (id), ALTER balance SET NOT NULL; COMMIT;`, 6},
+		{`BEGIN; SET CONSTRAINTS accounts_rank_id_fkey IMMEDIATE; ALTER TABLE accounts DROP CONSTRAINT accounts_rank_id_fkey;
+		  ALTER TABLE accounts ALTER rank_id SET DEFAULT 1; UPDATE accounts SET rank_id = 1 WHERE rank_id IS NULL; ALTER TABLE accounts ALTER rank_id DROP DEFAULT;
+		  ALTER TABLE accounts ADD CONSTRAINT accounts_rank_id_fkey FOREIGN KEY (rank_id) REFERENCES ranks INITIALLY DEFERRED; COMMIT;`, 2},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)

@@ -307,7 +307,10 @@ func listObjects(ctx context.Context, current *session) ([]schemastep.Object, er
 	return queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.Object], schemastep.ObjectsQuery)
 }
 
-func newStatementRefusal(statement schemastep.Statement, cause error) *model.Refusal {
+func newStatementRefusal(statement schemastep.Statement, cause error) error {
+	if _, isDivision := errors.AsType[*schemastep.DivisionError](cause); isDivision {
+		return translateDivision(cause)
+	}
 	return &model.Refusal{
 		Reason: model.ReasonUnsupported, Line: statement.Line, Message: "the schema statement cannot be part of a migration: " + cause.Error(),
 		Hint: "Delete that statement, and run it with your migration tool. Instead of a rewrite, you can add a column and fill it in the data change.",

@@ -293,6 +293,7 @@ func (p *fileParser) finishMigration(script string) error {
 		}
 	}
 	migration.markBlocks()
+	p.postponeForeignKeyDrops()
 	p.file.Migration = &migration.Migration
 	return nil
 }

@@ -14,6 +14,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
 // DivisionError says why the statements of two lines, which the file has made atomic, cannot be separate parts.
@@ -165,6 +169,28 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 		// NOT NULL finds a row that got neither the data change nor the default.
 		if line := b.writeLines[column.table]; line > 0 && !after[column].IsNotNull {
 			return &DivisionError{line, step.Line, "a row that a customer inserts between them would get the effect of neither"}
+		}
+	}
+	return nil
+}
+
+// checkPostponedDrop returns a *DivisionError unless the constraint that statement has dropped late could only reject the data change's writes.
+func (o Observation) checkPostponedDrop(statement Statement) error {
+	if statement.PostponedPastLine == 0 {
+		return nil
+	}
+	after := indexObjects(o.After)
+	for _, object := range o.Before {
+		if after[object.getKey()].Kind != "" {
+			continue
+		}
+		tree, err := parseStatement("ALTER TABLE t ADD " + object.Definition)
+		hasAction := err != nil || syntax.Contains(tree, func(node any) bool {
+			constraint, _ := node.(*pg.Constraint)
+			return strings.ContainsAny(constraint.GetFkUpdAction()+constraint.GetFkDelAction(), "cnd") // CASCADE, SET NULL and SET DEFAULT.
+		})
+		if object.Kind != kindForeignKey || hasAction {
+			return &DivisionError{statement.Line, statement.PostponedPastLine, fewerRulesCause}
 		}
 	}
 	return nil

@@ -35,6 +35,9 @@ func Plan(statement Statement, observation Observation, markerPrefix string) ([]
 	if err == nil {
 		err = observation.checkExistingObjects(tree)
 	}
+	if err == nil {
+		err = observation.checkPostponedDrop(statement)
+	}
 	if err != nil {
 		return nil, err
 	}

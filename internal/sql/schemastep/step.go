@@ -16,6 +16,8 @@ type Statement struct {
 	// TransactionNumber increases at each BEGIN and COMMIT. IsInBlock is true if the statements with that number are one transaction.
 	TransactionNumber int
 	IsInBlock         bool
+	// PostponedPastLine is 0, or that of a data change which follows this DROP CONSTRAINT in the file, but lands before it.
+	PostponedPastLine int
 
 	// completedColumns are those of [CompleteColumns].
 	completedColumns []string

@@ -1,0 +1,65 @@
+package proposal
+
+// Django drops a foreign key, changes its column and rows, and adds the key again, all in one block. A refusal
+// in between would leave the table without the key, so the drop moves to the addition, and commits with it.
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/sql/schemastep"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+const postponedDropNote = "The foreign key stays until the statement that adds it again, so the data change must satisfy it."
+
+// constraintCommand identifies the only subcommand of an ALTER TABLE in a block.
+type constraintCommand struct {
+	table, name                     string
+	transactionNumber, settingCount int
+}
+
+// findConstraintCommand returns the zero value unless statement only drops a constraint, or if isAddition only adds a foreign key.
+func findConstraintCommand(statement schemastep.Statement, isAddition bool) (found constraintCommand) {
+	parsed, err := syntax.Parse(statement.SQL)
+	if err != nil || !statement.IsInBlock || len(parsed[0].Node.GetAlterTableStmt().GetCmds()) != 1 {
+		return found
+	}
+	alteration := parsed[0].Node.GetAlterTableStmt()
+	command := alteration.Cmds[0].GetAlterTableCmd()
+	switch constraint := command.Def.GetConstraint(); {
+	case isAddition && constraint.GetContype() == pg.ConstrType_CONSTR_FOREIGN:
+		found.name = constraint.Conname
+	case !isAddition && command.Subtype == pg.AlterTableType_AT_DropConstraint:
+		found.name = command.Name
+	default:
+		return found
+	}
+	return constraintCommand{schemastep.FormatRelation(alteration.Relation), found.name, statement.TransactionNumber, len(statement.Settings)}
+}
+
+// postponeForeignKeyDrops follows markBlocks. It moves no drop past code that could catch the key's error.
+func (p *fileParser) postponeForeignKeyDrops() {
+	sections := p.migration.Sections
+	for index := range len(sections) - 1 {
+		current, next := &sections[index], &sections[index+1]
+		if slices.ContainsFunc(current.BlockStatements, func(statement schemastep.DataStatement) bool { return statement.IsOpaque || statement.CallsFunctions }) {
+			continue
+		}
+		for _, drop := range slices.Clone(current.SchemaStatements) {
+			dropped := findConstraintCommand(drop, false)
+			if dropped.name == "" || index > 0 && len(current.SchemaStatements) == 1 {
+				continue
+			}
+			position := slices.IndexFunc(next.SchemaStatements, func(later schemastep.Statement) bool { return findConstraintCommand(later, true) == dropped })
+			if position < 0 {
+				continue
+			}
+			current.SchemaStatements = slices.DeleteFunc(current.SchemaStatements, func(other schemastep.Statement) bool { return other.Line == drop.Line && other.SQL == drop.SQL })
+			drop.PostponedPastLine = current.ChangeLine
+			next.SchemaStatements = slices.Insert(next.SchemaStatements, position, drop)
+			p.addNote(drop.Line, postponedDropNote)
+		}
+	}
+}
