@@ -38,6 +38,8 @@ type Hold struct {
 	// Windows names the windows of the tables that the proposal may write.
 	Windows []string `json:"windows,omitempty"`
 	Freeze  *Freeze  `json:"freeze,omitempty"`
+	// Next is the hold that would remain if a HoldFreeze or a HoldRestart ended now.
+	Next *Hold `json:"next,omitempty"`
 }
 
 // Describe returns a phrase that starts with "waiting".
@@ -45,6 +47,8 @@ func (h *Hold) Describe() string {
 	until := h.Until.UTC().Format(time.DateTime) + " UTC"
 	windows := strings.Join(h.Windows, ", ")
 	switch {
+	case h.Freeze != nil && h.Next != nil:
+		return fmt.Sprintf("waiting for the end of the freeze by %s: %s; then %s", h.Freeze.Principal, h.Freeze.Reason, h.Next.Describe())
 	case h.Freeze != nil:
 		return fmt.Sprintf("waiting for the end of the freeze by %s: %s", h.Freeze.Principal, h.Freeze.Reason)
 	case h.Cause == HoldRestart:

@@ -10,6 +10,8 @@ type MigrationPart struct {
 	Description string `json:"description"`
 	// IsChange is true for the data change, and false for a schema step.
 	IsChange bool `json:"is_change,omitempty"`
+	// IsRefused is true for the part at which the rehearsal stopped. The file can have later ones.
+	IsRefused bool `json:"is_refused,omitempty"`
 	// Statements is the SQL that pgland runs for a schema step. Redacted records omit it.
 	Statements []string `json:"statements,omitempty"`
 }

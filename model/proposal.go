@@ -97,6 +97,10 @@ type Proposal struct {
 	ValuesOmitted bool `json:"-"`
 	// SuccessorIDs has the open proposals whose AfterID is this one.
 	SuccessorIDs []string `json:"successor_ids,omitempty"`
+	// DependentCount is the number of open proposals that a refusal of this one refuses: SuccessorIDs, their successors, and so on.
+	DependentCount int `json:"dependent_count,omitempty"`
+	// IsErasure is true for a file with the directive erasure, until it is forgotten.
+	IsErasure bool `json:"is_erasure,omitempty"`
 	// Duplicates, in an open proposal, has the newest others with the same file that are open or have landed.
 	Duplicates []Duplicate `json:"duplicates,omitempty"`
 

@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // pgland stores every row that an execution writes, up to these limits.
 const (
 	MaxStoredWrites = 100_000
@@ -36,4 +38,18 @@ type Undo struct {
 	Source string `json:"source"`
 	// Notes say what the file does not revert, such as effects. They are also comments in Source.
 	Notes []string `json:"notes,omitempty"`
+}
+
+// AddColumns adds those of columns that p.Columns lacks for table. A migration can change them between two writes.
+func (p *RowPage) AddColumns(table string, columns []string) {
+	known := p.Columns[table]
+	if slices.Equal(known, columns) {
+		p.Columns[table] = columns
+		return
+	}
+	for _, column := range columns {
+		if !slices.Contains(known, column) {
+			p.Columns[table] = append(p.Columns[table], column)
+		}
+	}
 }

@@ -8,6 +8,10 @@ type Series struct {
 	// IsMigration is true if the parts are those of [Rehearsal.MigrationParts], and not ranges of keys.
 	IsMigration     bool `json:"is_migration,omitempty"`
 	LandedPartCount int  `json:"landed_part_count"`
+	// RevertedPartCount is the number of those parts that have been undone. Landed still counts them.
+	RevertedPartCount int `json:"reverted_part_count,omitempty"`
+	// RefusedPartNumber is that of the part at which a refused series stopped, or 0 if it had begun none.
+	RefusedPartNumber int `json:"refused_part_number,omitempty"`
 	// LandedKeys is an SQL condition for the keys of those parts. Lists and redacted records omit it,
 	// and it is empty if the role can no longer read the keys.
 	LandedKeys string `json:"landed_keys,omitempty"`

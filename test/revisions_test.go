@@ -98,9 +98,10 @@ func TestPipelineExampleLandsTheLastPushOnce(t *testing.T) {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink(h.GetOptions().Executable, filepath.Join(directory, "pgland")))
+	path := "credit.sql"
 	runJob := func(event, source string, expectedExitCode int) string {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "credit.sql"), []byte("-- pgland:title "+title+"\n"+source), 0o600))
-		command := h.newCommand(script, event, "credit.sql", "https://git.example.com/pull/7")
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), []byte("-- pgland:title "+title+"\n"+source), 0o600))
+		command := h.newCommand(script, event, path, "https://git.example.com/pull/7")
 		command.Dir = directory
 		command.Env = append(command.Env, "PATH="+directory+":"+os.Getenv("PATH"))
 		var stderr bytes.Buffer
@@ -114,6 +115,13 @@ func TestPipelineExampleLandsTheLastPushOnce(t *testing.T) {
 	comment := runJob("push", "UPDATE accounts SET balance = ('secret' || id)::int", 3)
 	require.Contains(t, comment, "refused (`sql_error`)")
 	require.NotContains(t, comment, "secret")
+	// A cancelled job has left this revision in its rehearsal.
+	const slowSource = "UPDATE accounts SET balance = balance / (id - 1) WHERE id = 1 AND pg_sleep(3) IS NOT NULL"
+	_, err = h.api.Submit(h.ctx, client.Submission{Source: "-- pgland:title " + title + "\n" + slowSource, ChangeKey: "slow.sql"})
+	require.NoError(t, err)
+	path = "slow.sql"
+	require.Contains(t, runJob("push", slowSource, 3), "refused (`sql_error`)")
+	path = "credit.sql"
 	runJob("push", newRevision("", 5).Source, 0)
 	reviewedSource := newRevision("", 987654221).Source
 	const newBalance = "987654321"

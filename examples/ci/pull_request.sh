@@ -11,6 +11,17 @@ ticket_url=$3
 
 read_first_id() { grep -o '"id":"[a-z0-9]*"' | head -n 1 | cut -d '"' -f 4; }
 
+# wait_for_rehearsal ends as `pgland submit` would. A cancelled job can have left proposal_id in its rehearsal.
+wait_for_rehearsal() {
+  while report=$(pgland show "$proposal_id" --json) || return; do
+    case $(printf %s "$report" | grep -o '"state":"[a-z]*"' | head -n 1) in
+      *queued* | *rehearsing*) sleep 1 ;;
+      *refused*) return 3 ;;
+      *) return 0 ;;
+    esac
+  done
+}
+
 pgland lint "$file" >&2
 # proposal_id is the revision that is not refused, if it has exactly this file.
 revisions=$(pgland list --json --change "$file" --state queued,rehearsing,rehearsed,sealing,landing,landed)
@@ -25,7 +36,7 @@ case $event:$proposal_id in
   push:)
     result=$(pgland submit "$file" --json --change "$file" --ticket "$ticket_url") || exit_code=$?
     proposal_id=$(printf %s "$result" | read_first_id) ;;
-  push:*) ;;
+  push:*) wait_for_rehearsal || exit_code=$? ;;
   merge:) echo "no open revision has the content of $file: run the push job on it first" >&2; exit 1 ;;
   merge:*) pgland land "$proposal_id" > /dev/null || exit_code=$? ;;
   *) echo "the event is $event, expected push or merge" >&2; exit 2 ;;

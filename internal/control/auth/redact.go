@@ -32,6 +32,8 @@ func RedactProposal(proposal *model.Proposal) *model.Proposal {
 	}
 	if proposal.Series != nil {
 		redacted.Series = &model.Series{IsMigration: proposal.Series.IsMigration, LandedPartCount: proposal.Series.LandedPartCount, Landed: proposal.Series.Landed}
+		redacted.Series.RevertedPartCount = proposal.Series.RevertedPartCount
+		redacted.Series.RefusedPartNumber = proposal.Series.RefusedPartNumber
 	}
 	if proposal.Rehearsal != nil {
 		redacted.Rehearsal = new(encryption.RedactRehearsal(*proposal.Rehearsal))

@@ -43,7 +43,7 @@ func RedactRehearsal(report model.Rehearsal) model.Rehearsal {
 	redacted := model.Rehearsal{BranchPoint: report.BranchPoint, BranchHost: report.BranchHost, ReadTables: report.ReadTables, Result: *RedactResult(&report.Result)}
 	redacted.AppliedProposalIDs = report.AppliedProposalIDs
 	for _, part := range report.MigrationParts {
-		redacted.MigrationParts = append(redacted.MigrationParts, model.MigrationPart{Line: part.Line, Description: part.Description, IsChange: part.IsChange})
+		redacted.MigrationParts = append(redacted.MigrationParts, model.MigrationPart{Line: part.Line, Description: part.Description, IsChange: part.IsChange, IsRefused: part.IsRefused})
 	}
 	if report.Plan != nil {
 		redacted.Plan = &model.Plan{Strategy: report.Plan.Strategy, Chance: report.Plan.Chance, ExpectedMilliseconds: report.Plan.ExpectedMilliseconds}

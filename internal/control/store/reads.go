@@ -139,6 +139,11 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		SELECT `+summaryColumns+`, p.drift_max_count, v.confirmed IS TRUE AND v.retained_since IS NULL,
 		  (SELECT array_agg(id ORDER BY sequence_number) FROM pgland.proposals
 		   WHERE after_id = p.id AND series_id IS NULL AND coalesce(after_id, series_id) IS NOT NULL AND state IN ('queued', 'rehearsing', 'rehearsed')),
+		  (WITH RECURSIVE dependents (id) AS (
+		     SELECT p.id UNION SELECT successor.id FROM dependents JOIN pgland.proposals successor ON successor.after_id = dependents.id
+		     WHERE series_id IS NULL AND coalesce(after_id, series_id) IS NOT NULL AND state IN ('queued', 'rehearsing', 'rehearsed'))
+		   SELECT count(*) - 1 FROM dependents),
+		  EXISTS (SELECT FROM pgland.erasures WHERE proposal_id = coalesce(p.series_id, p.id)),
 		  p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
 		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
 		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
@@ -149,7 +154,7 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		  coalesce(CASE p.strategy WHEN 'series' THEN pgland.get_landed_range(p.id) END, ''), `+duplicatesColumn+`
 		FROM pgland.proposals p`+summaryJoins+`WHERE p.id = $1`, id,
 	).QueryRow(func(found pgx.Row) error {
-		return row.scanProposal(cipher, found, &row.DriftMaxCount, &row.ValuesRemoved, &row.SuccessorIDs,
+		return row.scanProposal(cipher, found, &row.DriftMaxCount, &row.ValuesRemoved, &row.SuccessorIDs, &row.DependentCount, &row.IsErasure,
 			&row.Source, &row.DriftPercent, &row.Rehearsal, &details.report, &details.refusal, &details.result, &row.ReviewHash, &details.attempts, &row.Verdict,
 			&landedRange, &row.Duplicates)
 	})

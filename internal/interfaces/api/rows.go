@@ -217,7 +217,7 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 		case len(page.Rows) == limit:
 			page.NextCursor = fmt.Sprintf("%s-%d", l.stage, index)
 		default:
-			page.Columns[table.Name] = table.ListParsedColumns()
+			page.AddColumns(table.Name, table.ListParsedColumns())
 			page.Rows = append(page.Rows, model.RowWrite{
 				Table: table.Name, Operation: change.GetOperation(), RowChange: change,
 				Key: cmp.Or(table.FormatRowKey(change.Before), table.FormatRowKey(change.After)),
@@ -230,10 +230,13 @@ func (l rowLog) buildPage(tables []string, key string, firstIndex, limit int) (*
 	return page, nil
 }
 
-// checkSearchedColumns returns an error if key names a column that none of tables has.
+// checkSearchedColumns returns an error if key names a column that none of tables has, or cannot be compared with their values.
 func checkSearchedColumns(tables []*rowlog.Table, key string) error {
 	unknownColumn := rowlog.FindUnknownColumn(tables, key)
 	if unknownColumn == "" {
+		if problem := rowlog.FindUnevaluatedTerm(tables, key); problem != "" {
+			return newProblem(model.ErrorInvalidRequest, "the search cannot be evaluated: %s", problem)
+		}
 		return nil
 	}
 	var columns []string

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,8 +20,8 @@ func newExplainCommand() *cobra.Command {
 			for _, section := range strings.Split(docs.Refusals, "\n## ")[1:] {
 				reason, text, _ := strings.Cut(section, "\n")
 				if reason == arguments[0] {
-					_, err := fmt.Fprintln(command.OutOrStdout(), strings.TrimSpace(text))
-					return err
+					text = strings.TrimSpace(text)
+					return printResult(command, map[string]string{"reason": reason, "text": text}, func(output io.Writer) { fmt.Fprintln(output, text) })
 				}
 				reasons = append(reasons, reason)
 			}

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"maps"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -48,7 +47,9 @@ func newRowsCommand() *cobra.Command {
 			}
 			rows.Rows = append(rows.Rows, page.Rows...)
 			rows.NextCursor = page.NextCursor
-			maps.Copy(rows.Columns, page.Columns)
+			for table, columns := range page.Columns {
+				rows.AddColumns(table, columns)
+			}
 		}
 		return printResult(command, rows, func(output io.Writer) { report.WriteRowPage(output, rows) })
 	})

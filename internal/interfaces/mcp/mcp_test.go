@@ -206,6 +206,22 @@ func TestAgentReadsAllRowsAndProposesAnUndo(t *testing.T) {
 	assert.Equal(t, "forbidden", f.callTool("forget_proposal", arguments{"id": id}, true).Error.Code)
 }
 
+func TestWideRowFitsInAResult(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var columns strings.Builder
+	for index := range 60 {
+		fmt.Fprintf(&columns, "text_%d text DEFAULT repeat('x', 2000), ", index)
+	}
+	f.Exec(t, `SET ROLE app; CREATE TABLE documents (id int PRIMARY KEY, `+columns.String()+`version int); INSERT INTO documents VALUES (1)`)
+	id := f.call("submit_proposal", arguments{"source": "UPDATE documents SET version = 1"}).ID
+	page := f.call("list_rows", arguments{"id": id})
+	encoded, err := json.Marshal(page.Rows)
+	require.NoError(t, err)
+	assert.LessOrEqual(t, len(encoded), 32<<10)
+	assert.Equal(t, new("1"), page.Rows[0].After["version"])
+}
+
 func TestQueryCountsOmittedNotices(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -2,6 +2,8 @@ package mcp
 
 import (
 	"context"
+	"reflect"
+	"slices"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -10,7 +12,10 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const maxRowPageSize = 64
+const (
+	maxRowPageSize  = 64
+	maxRowKeyLength = 1024
+)
 
 type rowsInput struct {
 	proposalInput
@@ -23,6 +28,8 @@ type rowsOutput struct {
 	*model.RowPage
 	// IsTruncated is true if the only row has excerpts of its long values.
 	IsTruncated bool `json:"truncated,omitempty"`
+	// OmittedColumnCount is the number of that row's columns that do not fit even so.
+	OmittedColumnCount int `json:"omitted_column_count,omitempty"`
 }
 
 type undoInput struct {
@@ -50,11 +57,36 @@ func (s *Server) listRows(ctx context.Context, input rowsInput) (rowsOutput, err
 			return rowsOutput{RowPage: page}, err
 		}
 		if len(page.Rows) == 1 {
-			page.Rows[0].RowChange = rowlog.TruncateChange(page.Rows[0].RowChange)
-			return rowsOutput{RowPage: page, IsTruncated: true}, nil
+			return shortenOnlyRow(page), nil
 		}
 		options.Limit = len(page.Rows) / 2
 	}
+}
+
+// shortenOnlyRow makes a page of one row fit in maxOutputBytes. It omits unchanged columns before changed ones.
+func shortenOnlyRow(page *model.RowPage) rowsOutput {
+	row := &page.Rows[0]
+	var changed, unchanged []string
+	for _, column := range page.Columns[row.Table] {
+		if reflect.DeepEqual(row.Before[column], row.After[column]) {
+			unchanged = append(unchanged, column)
+		} else {
+			changed = append(changed, column)
+		}
+	}
+	row.RowChange = rowlog.TruncateChange(row.RowChange)
+	row.Key = truncateText(row.Key, maxRowKeyLength)
+	output := rowsOutput{RowPage: page, IsTruncated: true}
+	for _, column := range slices.Backward(slices.Concat(changed, unchanged)) {
+		if measureJSON(output) <= maxOutputBytes {
+			break
+		}
+		delete(row.Before, column)
+		delete(row.After, column)
+		page.Columns[row.Table] = slices.DeleteFunc(page.Columns[row.Table], func(name string) bool { return name == column })
+		output.OmittedColumnCount++
+	}
+	return output
 }
 
 func (s *Server) submitUndo(ctx context.Context, input undoInput) (undoOutput, error) {

@@ -48,10 +48,11 @@ func writeCSVLine(output io.Writer, fields []*string) {
 	_, _ = io.WriteString(output, strings.Join(cells, ",")+"\r\n")
 }
 
-// disableFormula puts an apostrophe before a value that a spreadsheet would evaluate. A negative number stays a number.
+// disableFormula puts an apostrophe before a value that a spreadsheet would evaluate. A negative
+// number stays a number. A value that begins with an apostrophe gets one too, so removing the first one restores every value.
 func disableFormula(value string) string {
 	visible := strings.TrimLeftFunc(value, func(character rune) bool { return unicode.IsSpace(character) || !unicode.IsGraphic(character) })
-	if strings.IndexAny(visible, formulaCharacters) != 0 && strings.IndexAny(value, "\t\r") != 0 {
+	if strings.IndexAny(visible, formulaCharacters) != 0 && strings.IndexAny(value, "\t\r'") != 0 {
 		return value
 	}
 	if _, err := strconv.ParseFloat(value, 64); err == nil && value[0] == '-' && strings.Trim(value, "+-.0123456789e") == "" {

@@ -15,7 +15,7 @@ import (
 func TestCSVHasNoFormulaAndKeepsOtherValues(t *testing.T) {
 	t.Parallel()
 	for prefix, values := range map[string][]string{
-		"'": {"=1+1", "+1", "-1+1", "-1-1", "@SUM(A1)", " =1", "\n=1", "\u200b=1", "\tx", "\rx", "＝1", "-Inf"},
+		"'": {"=1+1", "+1", "-1+1", "-1-1", "@SUM(A1)", " =1", "\n=1", "\u200b=1", "\tx", "\rx", "＝1", "-Inf", "'=1+1", "'"},
 		"":  {"", "-250", "-0.5", "a=b", `",=1`, "a;=1", "a\n=1", "é"},
 	} {
 		for _, value := range values {

@@ -18,8 +18,13 @@ func writeMigrationParts(output io.Writer, proposal *model.Proposal) {
 	rows := make([][]string, len(parts))
 	for index, part := range parts {
 		state := "not landed"
-		if index < proposal.Series.LandedPartCount {
+		switch {
+		case part.IsRefused:
+			state = "refused in the rehearsal"
+		case index < proposal.Series.LandedPartCount:
 			state = "landed"
+		case index+1 == proposal.Series.RefusedPartNumber:
+			state = "refused"
 		}
 		rows[index] = []string{strconv.Itoa(index + 1), state, fmt.Sprintf("line %d", part.Line), part.Description}
 	}

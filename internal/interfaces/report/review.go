@@ -17,6 +17,9 @@ import (
 func listApprovalFields(proposal *model.Proposal) [][]string {
 	switch approval := proposal.Approval; {
 	case approval == nil:
+	case approval.State == model.ApprovalApproved && proposal.State == model.StateRefused && !proposal.HasLandedParts():
+		// The record does not say whether those approvals were sufficient.
+		return [][]string{{"Approvals", "before the refusal: " + cmp.Or(strings.Join(approval.Approvers, ", "), approval.Approver)}}
 	case approval.State == model.ApprovalApproved:
 		return [][]string{{"Approved", fmt.Sprintf("%s by %s", FormatTime(approval.ApprovedAt), cmp.Or(strings.Join(approval.Approvers, ", "), approval.Approver))}}
 	case approval.State == model.ApprovalAutomatic:

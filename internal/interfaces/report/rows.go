@@ -125,15 +125,24 @@ func formatOmittedColumns(count int) string {
 func formatRow(label string, columns []string, row model.Row) displayRow {
 	formatted := displayRow{label: label, isUnchanged: make([]bool, len(columns))}
 	for _, column := range columns {
-		formatted.cells = append(formatted.cells, truncateText(formatValue(row[column]), maxValueWidth))
+		formatted.cells = append(formatted.cells, truncateText(formatColumn(row, column), maxValueWidth))
 	}
 	return formatted
+}
+
+// formatColumn tells NULL from a column that a migration had not yet added, or had dropped.
+func formatColumn(row model.Row, column string) string {
+	value, hasColumn := row[column]
+	if !hasColumn {
+		return "(no such column)"
+	}
+	return formatValue(value)
 }
 
 func formatUpdate(columns []string, change model.RowChange) displayRow {
 	formatted := formatRow("update", columns, change.After)
 	for index, column := range columns {
-		before, after := formatValue(change.Before[column]), formatValue(change.After[column])
+		before, after := formatColumn(change.Before, column), formatColumn(change.After, column)
 		if formatted.isUnchanged[index] = before == after; before == after {
 			formatted.cells[index] = truncateText(after, maxUnchangedWidth)
 		} else {

@@ -25,12 +25,17 @@ func listUndoFields(proposal *model.Proposal) (fields [][]string) {
 	if proposal.RevertedByID != "" {
 		fields = append(fields, []string{"Undone by", proposal.RevertedByID})
 	}
+	if proposal.Series != nil && proposal.Series.RevertedPartCount > 0 {
+		fields = append(fields, []string{"Undone", formatQuantity(int64(proposal.Series.RevertedPartCount), "part") + ", which the counts still include"})
+	}
 	return fields
 }
 
 // writeUndoWarning warns if the proposal cannot be undone after its landing.
 func writeUndoWarning(output io.Writer, proposal *model.Proposal) {
 	switch {
+	case proposal.IsErasure && proposal.State != model.StateRefused:
+		fmt.Fprintln(output, "\nAn erasure has no undo: its file and rows are removed after the landing.")
 	case proposal.IsMigration() || proposal.Strategy == model.StrategySchema:
 		fmt.Fprintln(output, "\nNo undo reverts a schema step. A migration's data change can be undone by the ID of its part.")
 	case proposal.Series != nil:

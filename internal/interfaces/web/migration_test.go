@@ -1,8 +1,10 @@
 package web_test
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
@@ -27,4 +29,44 @@ ALTER TABLE accounts ADD CONSTRAINT covered CHECK (balance >= 0);`})
 	require.Equal(t, 7, f.getBalance(1))
 	f.clickElement("#parts")
 	f.waitForText("add column accounts.note")
+}
+
+func TestPageShowsWhatAMigrationWritesAndWhereItStopped(t *testing.T) {
+	f := newOperatorFixture(t)
+	f.executeSQL(`ALTER TABLE accounts OWNER TO app; INSERT INTO accounts SELECT id, 'holder ' || id, NULL, 5 FROM generate_series(4, 30) id`)
+	f.runStep("the summary of two data changes", func() {
+		migration := f.rehearse(f.agent, client.Submission{Source: `-- pgland:migration
+UPDATE accounts SET balance = 7 WHERE id < 20;
+ALTER TABLE accounts ADD note text;
+DELETE FROM accounts WHERE id > 27;`})
+		f.openPage("/proposals/" + migration.ID)
+		f.waitForText("3 deleted", "Strategy\nmigration")
+		f.waitForAbsence("other object")
+	})
+	stopped := f.rehearse(f.agent, client.Submission{Land: true, Source: `-- pgland:migration
+ALTER TABLE accounts ADD nickname text;
+UPDATE accounts SET balance = balance - 5 WHERE id = 1;
+ALTER TABLE accounts ADD title text;
+-- pgland:check no_negative_balance
+SELECT id FROM pgland_new.accounts WHERE balance < 0;
+-- pgland:effect webhook
+SELECT 'debit' AS idempotency_key, '{}'::jsonb AS payload;`})
+	f.executeSQL(`UPDATE accounts SET balance = 0 WHERE id = 1`)
+	f.approveProposal(stopped)
+	f.runStep("the effects of a refused part", func() {
+		f.openPage("/proposals/" + stopped.ID)
+		f.waitForText("Refused: check failed.", "not sent", "0 released")
+	})
+	f.runStep("the refused part and the landed counts", func() {
+		f.openPage("/proposals/" + stopped.ID)
+		f.waitForText("1\tlanded", "2\trefused", "3\tnot landed", "Committed so far: 1 part")
+	})
+	f.runStep("the headings at phone width", func() {
+		f.runActions(chromedp.EmulateViewport(375, 720))
+		f.waitForText("Part\tState\tLine\tStep")
+	})
+	f.runStep("the legend of the fences", func() {
+		f.openPage("/fences")
+		f.waitUntil("schema in the legend", `document.querySelector(".legend").innerText`, func(text string) bool { return strings.Contains(text, "schema") })
+	})
 }

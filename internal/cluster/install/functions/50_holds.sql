@@ -65,13 +65,6 @@ BEGIN
       EXISTS (SELECT FROM pgland.landing_windows) AS has_windows,
       EXISTS (SELECT FROM pgland.unattended_restarts WHERE subject.id = ANY (held_proposal_ids)) AS precedes_restart
     INTO request FROM pgland.proposals p JOIN pgland.proposals subject ON subject.id = coalesce(p.series_id, p.id) WHERE p.id = proposal;
-  IF request.current_freeze ->> 'id' <> coalesce(request.overridden_id, '') THEN
-    hold := jsonb_build_object('cause', 'freeze', 'freeze', request.current_freeze);
-    RETURN;
-  ELSIF request.precedes_restart THEN
-    hold := jsonb_build_object('cause', 'restart');
-    RETURN;
-  END IF;
   periods := multirange(tstzrange(request.land_at, request.land_before)) * multirange(tstzrange(moment, NULL));
   IF request.has_windows AND request.overridden_id IS NULL AND NOT isempty(periods) THEN
     windows := pgland.find_open_periods(proposal, request.series_id, lower(periods));
@@ -84,6 +77,14 @@ BEGIN
     changes_at := lower(periods);
     hold := jsonb_strip_nulls(jsonb_build_object('until', changes_at, 'windows', window_names, 'cause',
       CASE WHEN changes_at = request.land_at THEN 'time' WHEN changes_at IS NOT NULL THEN 'window' ELSE 'no_window' END));
+  END IF;
+  IF request.precedes_restart THEN
+    hold := jsonb_build_object('cause', 'restart', 'next', hold);
+    changes_at := NULL;
+  END IF;
+  IF request.current_freeze ->> 'id' <> coalesce(request.overridden_id, '') THEN
+    hold := jsonb_build_object('cause', 'freeze', 'freeze', request.current_freeze, 'next', hold);
+    changes_at := NULL;
   END IF;
 END $$;
 

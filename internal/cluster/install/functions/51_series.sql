@@ -74,6 +74,12 @@ RETURN (SELECT encrypted_range FROM pgland.proposals WHERE series_id = series AN
 -- The result is a model.Series.
 CREATE OR REPLACE FUNCTION pgland.describe_series(series text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('landed_part_count', pgland.count_landed_parts(series),
+  'reverted_part_count', (
+    SELECT count(*) FROM pgland.proposals part JOIN pgland.proposals undo ON undo.reverts_id = part.id JOIN pgland.verdicts ON proposal_id = undo.id
+    WHERE part.series_id = series AND undo.state = 'landed' AND confirmed),
+  'refused_part_number', (
+    SELECT max(part.part_number) FROM pgland.proposals whole JOIN pgland.proposals part ON part.series_id = whole.id JOIN pgland.verdicts ON proposal_id = part.id
+    WHERE whole.id = series AND whole.state = 'refused' AND part.state = 'refused' AND confirmed AND part.part_number > pgland.count_landed_parts(series)),
   'is_migration', (SELECT is_migration FROM pgland.proposals WHERE id = series), 'landed', jsonb_build_object(
   'tables', ARRAY(SELECT jsonb_build_object('table', target) || jsonb_object_agg(kind, count)
                   FROM pgland.series_counts WHERE series_id = series AND kind <> 'effects' GROUP BY target ORDER BY target),

@@ -5,8 +5,14 @@ import { createProposalLink, element } from "./dom.js";
 import { createStateBadge, formatQuantity, getTitle, hasVerdict } from "./format.js";
 import { describeHold } from "./holds.js";
 
+// loadProposal returns the record with its predecessor.
+export async function loadProposal(id, query) {
+  const proposal = await callAPI("GET", `/v1/proposals/${id}`, query);
+  return { ...proposal, predecessor: await loadPredecessor(proposal) };
+}
+
 // loadPredecessor returns the proposal that must land before the open proposal, unless it has landed.
-export async function loadPredecessor(proposal) {
+async function loadPredecessor(proposal) {
   if (!proposal.after_id || proposal.part || hasVerdict(proposal)) {
     return undefined;
   }
@@ -21,15 +27,17 @@ export function describeDelay({ paused, predecessor, hold }) {
 }
 
 // describeRefusalScope says what else a cancellation or a rejection ends, and what stays.
-export function describeRefusalScope({ series, part, successor_ids: successorIDs }) {
+export function describeRefusalScope({ series, part, dependent_count: dependentCount }) {
   return [
     part && "This ends the whole series.",
     (series || part) && "No further part lands. The parts that have landed stay.",
-    successorIDs && `This also refuses ${formatQuantity(successorIDs.length, "proposal")} that must land after it.`,
+    dependentCount && `This also refuses ${formatQuantity(dependentCount, "proposal")} that must land after it.`,
   ].filter(Boolean).join(" ");
 }
 
-export function createDependenciesBanner({ predecessor, successor_ids: successorIDs }) {
+export function createDependenciesBanner(proposal) {
+  const { predecessor } = proposal;
+  const successorIDs = hasVerdict(proposal) ? undefined : proposal.successor_ids;
   return (predecessor || successorIDs) && element("div.banner.neutral", { id: "dependencies" },
     predecessor && element("p", "It depends on ", createProposalLink(predecessor.id, getTitle(predecessor)), " ", createStateBadge(predecessor)),
     successorIDs && element("p", "Waiting for this proposal:", successorIDs.map((id) => [" ", createProposalLink(id)])));

@@ -130,7 +130,7 @@ export function setPageTitle(title) {
 }
 
 // confirmAction asks for confirmation in a modal dialog, and then runs action. The
-// dialog stays open, with the error, if action fails.
+// dialog stays open, with the error, if action fails. It returns a function that replaces its text and its label.
 export function confirmAction({ title, text, label, tone = "primary", input, action }) {
   const errorText = element("p.error", { role: "alert" });
   // Once the request is sent, closing the dialog would not take it back.
@@ -151,11 +151,17 @@ export function confirmAction({ title, text, label, tone = "primary", input, act
       setRunning(false);
     }
   };
+  const textNode = element("p", { "aria-live": "polite" }, text);
+  const button = element(`button.${tone}`, { id: "confirm", click: runAction }, label);
   const dialog = element("dialog", { close: () => dialog.remove(), cancel: (event) => isRunning && event.preventDefault(), "aria-label": title },
-    element("h2", title), element("p", text), input, errorText,
+    element("h2", title), textNode, input, errorText,
     element("div.actions",
       element("button", { click: () => dialog.close() }, "Back"),
-      element(`button.${tone}`, { id: "confirm", click: runAction }, label)));
+      button));
   document.body.append(dialog);
   dialog.showModal();
+  return (next) => {
+    replaceContent(textNode, next.text);
+    replaceContent(button, next.label);
+  };
 }

@@ -7,7 +7,7 @@ import { createTime, formatCount, formatDuration, formatTime, getTitle, limitMil
 const intervalMilliseconds = 5000;
 const fenceCount = 500;
 const longestCount = 5;
-const strategies = ["direct", "optimistic", "shadow"];
+const strategies = ["direct", "optimistic", "shadow", "schema"];
 const [width, height] = [Math.min(1100, innerWidth), 340];
 const plot = { left: 60, right: width - 16, top: 16, bottom: height - 32 };
 

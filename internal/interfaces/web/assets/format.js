@@ -56,6 +56,18 @@ export function hasVerdict(proposal) {
   return proposal.state === "landed" || proposal.state === "refused";
 }
 
+// describeStrategy tells a migration from a series of key ranges, which have one strategy in the API.
+export function describeStrategy({ strategy, series }) {
+  return series?.is_migration ? "migration" : strategy;
+}
+
+function createLandedBadge({ reverted_by_id: revertedByID, series }) {
+  if (series?.reverted_part_count) {
+    return createBadge("neutral", `landed, ${formatQuantity(series.reverted_part_count, "part")} undone`);
+  }
+  return revertedByID ? createBadge("neutral", "landed, then undone") : createBadge("success", "landed");
+}
+
 export function createStateBadge(proposal) {
   if (proposal.paused && !needsApproval(proposal)) {
     return createBadge("warning", "paused");
@@ -65,7 +77,7 @@ export function createStateBadge(proposal) {
   }
   switch (proposal.state) {
     case "landed":
-      return createBadge("success", "landed");
+      return createLandedBadge(proposal);
     case "refused":
       return createBadge(proposal.reason === "cancelled" ? "neutral" : "danger", `refused: ${formatName(proposal.reason)}`);
     case "rehearsed":
@@ -76,8 +88,11 @@ export function createStateBadge(proposal) {
 }
 
 // describeApproval returns who approved a proposal, or undefined.
-export function describeApproval({ approval }) {
-  return { approved: `approved by ${approval?.approvers?.join(", ") ?? approval?.approver}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
+export function describeApproval({ approval, state, series }) {
+  const approvers = approval?.approvers?.join(", ") ?? approval?.approver;
+  // The record of a refused proposal does not say whether its approvals were sufficient.
+  const isKnownComplete = state !== "refused" || series?.landed_part_count > 0;
+  return { approved: isKnownComplete ? `approved by ${approvers}` : `approvals before the refusal: ${approvers}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
 }
 
 // The promised limit on a customer's wait for a landing.

@@ -7,7 +7,16 @@ import { createTime, formatTime } from "./format.js";
 const intervalMilliseconds = 2000;
 
 // describeHold completes the phrase "It lands only after".
-export function describeHold({ cause, until, windows, freeze }) {
+export function describeHold(hold) {
+  return listHolds(hold).map(describeCause).join(", and ");
+}
+
+// listHolds returns hold, which can be undefined, and those that remain after it.
+export function listHolds(hold) {
+  return hold ? [hold, ...listHolds(hold.next)] : [];
+}
+
+function describeCause({ cause, until, windows, freeze }) {
   switch (cause) {
     case "freeze":
       return `the freeze by ${freeze.principal} has ended`;
@@ -53,7 +62,8 @@ export function createTimeFields() {
     }
     return Object.fromEntries(fields.filter(({ input }) => input.value).map(({ name, input }) => [name, new Date(input.value).toISOString()]));
   };
-  return { input: fields.map(({ label, input }) => element("p", element("label", `${label} (optional) `, input))), getQuery };
+  const getStartTime = () => (fields[0].input.value ? new Date(fields[0].input.value) : undefined);
+  return { input: fields.map(({ label, input }) => element("p", element("label", `${label} (optional) `, input))), getQuery, getStartTime };
 }
 
 export function createFreezeBanner(freeze) {

@@ -13,11 +13,19 @@ export function createMigrationBanner() {
     element("p", "Each schema step and the data change commit separately, and stay if a later part is refused."));
 }
 
+function describePartState(part, number, series) {
+  if (part.is_refused) {
+    return "refused in the rehearsal";
+  }
+  return number <= series.landed_part_count ? "landed" : number === series.refused_part_number ? "refused" : "not landed";
+}
+
 export function createMigrationCard({ id, series, rehearsal }) {
   const parts = rehearsal?.migration_parts;
-  return parts && createCard(`Parts: ${series.landed_part_count} of ${parts.length} landed`,
-    element("div", { id: "migration-parts" }, createTable(["Part", "State", "Line", "Step"], parts.map((part, index) => element("tr",
-      element("td", String(index + 1)), element("td", index < series.landed_part_count ? "landed" : "not landed"), element("td", String(part.line)),
+  const heading = parts?.at(-1).is_refused ? `Parts: the rehearsal stopped at part ${parts.length}` : `Parts: ${series.landed_part_count} of ${parts?.length} landed`;
+  return parts && createCard(heading,
+    element("div.counts", { id: "migration-parts" }, createTable(["Part", "State", "Line", "Step"], parts.map((part, index) => element("tr",
+      element("td", String(index + 1)), element("td", describePartState(part, index + 1, series)), element("td", String(part.line)),
       element("td", part.description, part.statements?.map((sql) => element("div.muted", element("code", sql)))))), "No part.")),
     element("p.page-links", element("a", { id: "parts", href: `/?series=${id}` }, "All parts")));
 }

@@ -2,10 +2,10 @@
 
 import { createActions, findApprovalBlocker } from "./actions.js";
 import { callAPI, poll } from "./api.js";
-import { createDependenciesBanner, describeDelay, loadPredecessor } from "./dependencies.js";
+import { createDependenciesBanner, describeDelay, loadProposal } from "./dependencies.js";
 import { createCard, createProposalLink, element, replaceContent, setPageTitle } from "./dom.js";
 import { createDeliveryTable } from "./effects.js";
-import { createStateBadge, createTime, describeApproval, formatDuration, formatHint, formatKeys, formatName, formatQuantity, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
+import { createStateBadge, createTime, describeApproval, describeStrategy, formatDuration, formatHint, formatKeys, formatName, formatQuantity, getTitle, hasVerdict, needsApproval, limitMilliseconds } from "./format.js";
 import { listHoldFacts } from "./holds.js";
 import { createChecksCard, createEffectsCard, createRowsCard, createSourceCard, summarizeResult } from "./result.js";
 import { createDuplicatesBanner, listReferenceFacts, loadDiffCard } from "./revisions.js";
@@ -33,7 +33,8 @@ function createOutcome(proposal, identity, events) {
     return createBanner(reason === "cancelled" ? "neutral" : "danger", `Refused: ${formatName(reason)}. ${describeRefusedWrites(proposal)}`, message, facts.join(" · "), hint && formatHint(hint));
   }
   if (verdict) {
-    return createBanner("success", "Landed, and confirmed on a majority of the database nodes.",
+    return createBanner(proposal.reverted_by_id ? "neutral" : "success", "Landed, and confirmed on a majority of the database nodes.",
+      proposal.reverted_by_id && ["It has been undone by ", createProposalLink(proposal.reverted_by_id), "."],
       !proposal.series && `Transaction ${verdict.transaction_id}. The fence lasted ${formatDuration(verdict.fence_ms ?? 0)}.`,
       verdict.fence_ms > limitMilliseconds && `The limit of ${limitMilliseconds} ms applies to a customer's wait. A fence may last longer while nobody waits for it.`);
   }
@@ -84,7 +85,7 @@ function createFactsCard(proposal) {
     ["Acts for", proposal.acts_for],
     ["Role", proposal.role],
     ["Approval", describeApproval(proposal)?.replace("approved ", "") ?? (proposal.approval && formatName(proposal.approval.state))],
-    ["Strategy", proposal.strategy && `${proposal.strategy}${proposal.state === "landed" || proposal.series || proposal.strategy === "schema" ? "" : " (predicted)"}`],
+    ["Strategy", proposal.strategy && `${describeStrategy(proposal)}${proposal.state === "landed" || proposal.series || proposal.strategy === "schema" ? "" : " (predicted)"}`],
     ...listReferenceFacts(proposal),
     ...listHoldFacts(proposal),
     ["After", proposal.after_id && [createProposalLink(proposal.after_id), rehearsal?.applied_proposal_ids && ", executed on the branch first"]],
@@ -99,35 +100,40 @@ function createFactsCard(proposal) {
   return createCard("Details", element("dl", facts.map(([name, value]) => Boolean(value) && [element("dt", name), element("dd", value)])));
 }
 
-function pollDeliveries(container, id, identity) {
+// pollDeliveries continues while awaitsRemoval is true, so that no payload stays after it was removed.
+function pollDeliveries(container, id, identity, awaitsRemoval) {
   return poll(deliveryIntervalMilliseconds, async () => {
+    const isRemovalPending = Boolean(awaitsRemoval());
     const page = await callAPI("GET", "/v1/deliveries", { proposal_id: id, limit: deliveryLimit });
     replaceContent(container, page.deliveries.length > 0 && createCard("Deliveries", createDeliveryTable(page.deliveries, identity),
       Boolean(page.next_after_id) && element("p.page-links", element("a", { href: `/effects?proposal_id=${id}` }, "All deliveries"))));
-    return page.deliveries.some(({ state }) => state !== "delivered");
+    return isRemovalPending || page.deliveries.some(({ state }) => state !== "delivered");
   });
 }
 
 // getRenderKey includes what can change without a new version of the proposal.
-function getRenderKey({ version, state, progress, approval, hold, predecessor, successor_ids: successorIDs, duplicates }) {
-  return JSON.stringify([version, state, progress, approval, hold, predecessor?.version, successorIDs, duplicates]);
+function getRenderKey(proposal) {
+  const names = ["version", "state", "progress", "approval", "hold", "successor_ids", "dependent_count", "duplicates", "series", "reverted_by_id", "values_removed", "is_erasure"];
+  return JSON.stringify([names.map((name) => proposal[name]), proposal.predecessor?.version]);
 }
 
 export async function showProposal(content, identity) {
-  const path = `/v1${location.pathname}`;
+  const id = location.pathname.split("/")[2];
   const [heading, outcome, diff, source, report, deliveries, sidebar] = [
     element("div.heading"), element("div", { id: "status", tabindex: -1, "aria-live": "polite" }), element("div"), element("div"), element("div"), element("div"), element("aside"),
   ];
   replaceContent(content, heading, outcome, element("div.columns", element("div", diff, source, report, deliveries), sidebar));
 
   let shown;
-  await poll(minPollIntervalMilliseconds, async () => {
-    const proposal = await callAPI("GET", path, shown && { version: shown.version, wait_ms: longPollMilliseconds });
-    proposal.predecessor = await loadPredecessor(proposal);
+  const { promise: verdictShown, resolve: markVerdictShown } = Promise.withResolvers();
+  // The poll continues after the verdict, because an undo or the removal of row values can follow.
+  const refreshProposal = async () => {
+    const proposal = await loadProposal(id, shown && { version: shown.version, wait_ms: longPollMilliseconds });
     if (shown && getRenderKey(proposal) === getRenderKey(shown)) {
       return true;
     }
     const { events } = await callAPI("GET", "/v1/audit-events", { proposal_id: proposal.id });
+    const undo = proposal.reverted_by_id && await callAPI("GET", `/v1/proposals/${proposal.reverted_by_id}`);
     setPageTitle(getTitle(proposal));
     replaceContent(heading,
       element("div", element("h1", getTitle(proposal)), element("p", createStateBadge(proposal), element("span.muted.identifier", proposal.id))),
@@ -137,14 +143,21 @@ export async function showProposal(content, identity) {
       replaceContent(source, createSourceCard(proposal));
     }
     replaceContent(report, createSeriesCard(proposal), createRowsCard(proposal), createOverwritesCard(proposal), createChecksCard(proposal), createEffectsCard(proposal));
-    replaceContent(sidebar, createFactsCard(proposal), createTimelineCard(proposal, events));
-    if (!shown) {
+    replaceContent(sidebar, createFactsCard(proposal), createTimelineCard(proposal, events, undo));
+    if (!shown || proposal.values_removed) {
       replaceContent(diff, await loadDiffCard(proposal));
     }
     shown = proposal;
-    return !hasVerdict(proposal);
-  });
-  if (shown.state === "landed" || shown.series?.landed_part_count) {
-    await pollDeliveries(deliveries, shown.id, identity);
-  }
+    if (hasVerdict(proposal)) {
+      markVerdictShown();
+    }
+    return true;
+  };
+  const showDeliveries = async () => {
+    await verdictShown;
+    if (shown.state === "landed" || shown.series?.landed_part_count) {
+      await pollDeliveries(deliveries, id, identity, () => shown.is_erasure);
+    }
+  };
+  await Promise.all([poll(minPollIntervalMilliseconds, refreshProposal), showDeliveries()]);
 }

@@ -2,7 +2,7 @@
 
 import { callAPI, poll } from "./api.js";
 import { createCard, createFilterForm, createPageLinks, createProposalLink, createTable, element, replaceContent, setPageTitle } from "./dom.js";
-import { createStateBadge, createTime, describeApproval, formatQuantity, getTitle, needsApproval } from "./format.js";
+import { createStateBadge, createTime, describeApproval, describeStrategy, formatQuantity, getTitle, needsApproval } from "./format.js";
 
 const intervalMilliseconds = 2000;
 
@@ -18,7 +18,7 @@ function createRow(proposal) {
     element("td.title", createProposalLink(proposal.id, getTitle(proposal)), element("div.muted.identifier", proposal.id)),
     element("td", createStateBadge(proposal), element("div.muted", proposal.progress ?? describeApproval(proposal))),
     element("td", proposal.submitter, element("div.muted", `role ${proposal.role}`)),
-    element("td", proposal.strategy, proposal.series && element("div.muted", `not atomic, ${formatQuantity(proposal.series.landed_part_count, "part")} landed`)),
+    element("td", describeStrategy(proposal), proposal.series && element("div.muted", `not atomic, ${formatQuantity(proposal.series.landed_part_count, "part")} landed`)),
     element("td", createTime(proposal.submitted_at)));
 }
 

@@ -33,8 +33,11 @@ export function summarizeResult(proposal) {
   const drift = proposal.drift_max_count ? `; each count, in any table, may be up to ${formatCount(proposal.drift_max_count)} at the landing`
     : proposal.series && !proposal.series.is_migration ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
     : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
-  const objectWarning = objects ? ` It also changes ${formatQuantity(objects.length, "other object")}, which no undo reverts.` : "";
-  const undoWarning = proposal.series?.is_migration ? describeMigrationScope(proposal)
+  // Such an entry stands for all schema steps of a table, which describeMigrationScope counts.
+  const objectCount = (objects ?? []).filter(({ kind }) => kind !== "schema_step" || !proposal.series).length;
+  const objectWarning = objectCount > 0 ? ` It also changes ${formatQuantity(objectCount, "other object")}, which no undo reverts.` : "";
+  const undoWarning = proposal.is_erasure ? " It is an erasure: its file and rows are removed after the landing, so no undo will be possible."
+    : proposal.series?.is_migration ? describeMigrationScope(proposal)
     : proposal.series ? " It is a series, which is not atomic, and can be undone only part by part."
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
     : (tables ?? []).filter(({ samples, hidden_columns: hiddenColumns }) => (!samples || hiddenColumns) && !proposal.redacted).map(({ table }) =>
@@ -84,7 +87,7 @@ export function createSourceCard(proposal) {
 }
 
 function createCells(columns, row, otherRow) {
-  return columns.map((column) => element(otherRow && row[column] !== otherRow[column] ? "td.changed" : "td", typeof row[column] === "string" ? showOuterSpaces(row[column]) : element("span.null", "NULL")));
+  return columns.map((column) => element(otherRow && row[column] !== otherRow[column] ? "td.changed" : "td", typeof row[column] === "string" ? showOuterSpaces(row[column]) : element("span.null", Object.hasOwn(row, column) ? "NULL" : "no such column")));
 }
 
 function createValueTable(headings, rows) {
@@ -166,14 +169,19 @@ export function createPayload(payload) {
 }
 
 export function createEffectsCard(proposal) {
+  // Without a landing's result, the effects of a series are those of its rehearsal.
+  const isPartial = proposal.series && proposal.state !== "landed";
+  const countReleased = (destination) => proposal.series.landed.effects.find((released) => released.destination === destination)?.count ?? 0;
   const createDestination = ({ destination, count, reused_count: reusedCount, conflict_count: conflictCount, samples }) => element("div.item",
     element("h3", element("code", destination), createBadge("neutral", formatQuantity(count, "effect")),
+      isPartial && createBadge("neutral", `${formatCount(countReleased(destination))} released`),
       reusedCount && createBadge("neutral", `${formatCount(reusedCount)} already sent`),
       conflictCount && createBadge("danger", `${formatQuantity(conflictCount, "key")} used before with another payload`),
       samples?.length < count && createSubtitle(`sample of ${samples.length}`)),
     samples && createTable(["Idempotency key", "Payload"], samples.map((effect) =>
       element("tr", element("td.key", element("code", effect.idempotency_key)), element("td", createPayload(effect.payload))))));
   const effects = getResult(proposal)?.effects;
-  const status = proposal.series ? "released with each part" : { landed: "released", refused: "not sent" }[proposal.state] ?? "sent only after the landing";
+  const seriesStatus = proposal.state === "refused" ? "in the rehearsal; only those of the landed parts were released" : "in the rehearsal; each part releases its own";
+  const status = isPartial && (proposal.state !== "refused" || proposal.series.landed.effects.length > 0) ? seriesStatus : { landed: "released", refused: "not sent" }[proposal.state] ?? "sent only after the landing";
   return effects?.length > 0 && createCard(["Effects", createSubtitle(status)], effects.map(createDestination));
 }

@@ -29,17 +29,21 @@ export function createSeriesBanner({ series, part }) {
     element("p", "Each range of keys commits separately, with its own checks and effects, and stays if a later one is refused."));
 }
 
-export function createSeriesCard({ id, series, rehearsal }) {
+export function createSeriesCard(proposal) {
+  const { id, series } = proposal;
   if (!series) {
     return undefined;
   }
-  if (series.is_migration) {
-    return createMigrationCard({ id, series, rehearsal });
-  }
   const createRow = (name, ...counts) => element("tr", element("td", element("code", name)), counts.map((count) => element("td", formatCount(count))));
-  return createCard(`Committed so far: ${formatQuantity(series.landed_part_count, "part")}`,
+  const totals = [
     element("div.counts", createTable(["Table", "Inserted", "Updated", "Deleted"],
       series.landed.tables.map(({ table, inserted, updated, deleted }) => createRow(table, inserted, updated, deleted)), "No row is written.")),
     series.landed.effects.map(({ destination, count }) => element("p.page-links", `${formatQuantity(count, "effect")} released to ${destination}`)),
-    element("p.page-links", element("a", { id: "parts", href: `/?series=${id}` }, "All parts")));
+    series.reverted_part_count > 0 && element("p.page-links", `Undone since: ${formatQuantity(series.reverted_part_count, "part")}, which these counts still include.`),
+  ];
+  const heading = `Committed so far: ${formatQuantity(series.landed_part_count, "part")}`;
+  if (series.is_migration) {
+    return [createMigrationCard(proposal), series.landed_part_count > 0 && createCard(heading, totals)];
+  }
+  return createCard(heading, totals, element("p.page-links", element("a", { id: "parts", href: `/?series=${id}` }, "All parts")));
 }

@@ -1,6 +1,6 @@
 // A proposal's history: its audit events and its attempts, with their conflicts.
 
-import { createCard, element } from "./dom.js";
+import { createCard, createProposalLink, element } from "./dom.js";
 import { createTime, formatDuration, formatKeys, formatName, formatQuantity } from "./format.js";
 
 const eventTones = new Map([["approved", "success"], ["landed", "success"], ["refused", "danger"]]);
@@ -31,8 +31,12 @@ function describeEvent({ occurred_at: time, action, actor, details }) {
   };
 }
 
-export function createTimelineCard(proposal, events) {
+// undo is the proposal that has reverted proposal, or undefined.
+export function createTimelineCard(proposal, events, undo) {
   const entries = [...events.toReversed().map(describeEvent), ...(proposal.attempts ?? []).map(describeAttempt)];
+  if (undo?.verdict) {
+    entries.push({ time: undo.verdict.decided_at, tone: "neutral", title: "undone", note: undo.submitter, details: createProposalLink(undo.id) });
+  }
   entries.sort((a, b) => new Date(a.time) - new Date(b.time));
   return createCard("Timeline", element("ol.timeline", entries.map(({ time, tone, title, note, details }) =>
     element(`li.${tone}`, element("div.entry-title", title), element("div.muted", createTime(time), note && ` · ${note}`), details))));
