@@ -43,14 +43,20 @@ const (
 		  CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT DROP;
 		  INSERT INTO batch VALUES (target);
 		  UPDATE wallets SET cents = cents + 5 WHERE id IN (TABLE batch);
-		END $$`
-	shopResetSQL = `DELETE FROM wallets; DELETE FROM carts; DELETE FROM lines; DELETE FROM audit;
+		END $$;
+		CREATE TABLE passes (id uuid DEFAULT gen_random_uuid(), wallet_id int, issued_at timestamptz DEFAULT now(), is_active bool);
+		CREATE FUNCTION check_pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT NEW.wallet_id > 0; RETURN NEW; END';
+		CREATE TRIGGER check_pass BEFORE INSERT ON passes FOR EACH ROW EXECUTE FUNCTION check_pass();
+		CREATE FUNCTION issue_passes() RETURNS void LANGUAGE sql AS 'INSERT INTO passes (wallet_id) SELECT id FROM wallets WHERE visit_count > 0';
+		CREATE FUNCTION activate_passes() RETURNS void LANGUAGE sql AS 'UPDATE passes SET is_active = true WHERE issued_at < now()'`
+	shopResetSQL = `DELETE FROM passes; DELETE FROM wallets; DELETE FROM carts; DELETE FROM lines; DELETE FROM audit;
 		INSERT INTO wallets SELECT generate_series(1, 6), 40, 0, NULL, '2020-01-01'; INSERT INTO carts (code, created_at) VALUES ('1', '2020-01-01'), ('2', '2020-01-02')`
 	// shopRowsQuery replaces generated keys by their order and their links, and generated values by their relations.
 	shopRowsQuery = `SELECT concat_ws(E'\n',
 		ARRAY(SELECT (id, cents, visit_count, note) FROM wallets ORDER BY id),
 		ARRAY(SELECT (code, receipt = upper(id || '/' || token)) FROM carts ORDER BY id),
 		ARRAY(SELECT (code, label) FROM lines LEFT JOIN carts ON carts.id = cart_id ORDER BY lines.id),
+		ARRAY(SELECT (wallet_id, is_active) FROM passes ORDER BY 1),
 		ARRAY(SELECT (wallet_id, cents, tenant) FROM audit ORDER BY 1))`
 	shopTimesQuery = `SELECT json_object_agg(label, (extract(epoch FROM moment) * 1e6)::bigint) FROM (
 		SELECT 'wallet ' || id, updated_at FROM wallets UNION ALL SELECT 'start of ' || code, created_at FROM carts
@@ -77,12 +83,14 @@ var (
 		`INSERT INTO wallets (id, cents) VALUES (# + 3, 1) ON CONFLICT (id) DO UPDATE SET cents = wallets.cents + 1, updated_at = excluded.updated_at`,
 		`UPDATE carts SET closed_at = now() WHERE closed_at IS NULL`,
 		`DELETE FROM carts WHERE code = '#'`,
+		`SELECT to_tsquery(CASE WHEN sum(cents + visit_count) = 240 THEN '(' END) FROM wallets`,
 		`SET app.tenant = '#'`,
 		`SET timezone = '#'`,
 		`SAVEPOINT s; INSERT INTO wallets (id, cents) VALUES (# + 1, 0); ROLLBACK TO s`,
 	}
 	// hazardTemplates often mean something else in one transaction, or cannot be asserted.
 	hazardTemplates = []string{
+		`SELECT issue_passes(); SELECT activate_passes()`,
 		`DELETE FROM carts WHERE created_at < now() AND code > 'a'`,
 		`UPDATE wallets SET note = updated_at < now() WHERE id <= #`,
 		`INSERT INTO carts (code) VALUES ('c####'); INSERT INTO lines (cart_id) VALUES (currval('carts_id_seq'))`,
@@ -90,6 +98,12 @@ var (
 		`INSERT INTO carts (code, closed_at) VALUES ('#', now()) ON CONFLICT (code) DO UPDATE SET closed_at = excluded.closed_at`,
 		`SAVEPOINT s; UPDATE wallets SET cents = cents * 2 WHERE id = #; SELECT sum(cents) FROM wallets; ROLLBACK TO s`,
 		`SAVEPOINT s; UPDATE wallets SET cents = 0 WHERE id = # AND cents > 40; ROLLBACK TO s`,
+	}
+	// endingTemplates are the last statements. A response can decide against the write that follows \if.
+	endingTemplates = []string{
+		`INSERT INTO lines (label) VALUES (':state')`,
+		`INSERT INTO lines (label) VALUES (':state'); SELECT sum(cents + visit_count) FROM wallets; \if INSERT INTO lines (label) VALUES (':state')`,
+		`INSERT INTO lines (label) VALUES (':state'); \if INSERT INTO passes (wallet_id) VALUES (#) RETURNING id AS pass`,
 	}
 	customerTemplates = []string{
 		`UPDATE wallets SET visit_count = visit_count + 1`,
@@ -137,16 +151,23 @@ func generateProgram(random *rand.Rand) (program []programStatement) {
 			program = append(program, programStatement{connectionIndex, sql})
 		}
 	}
-	return append(program, programStatement{sql: `INSERT INTO lines (label) VALUES (':state')`})
+	for sql := range strings.SplitSeq(expandTemplate(random, endingTemplates), "; ") {
+		program = append(program, programStatement{sql: sql})
+	}
+	return program
 }
 
-// runProgram continues after errors, and returns the responses without generated and unused values.
-func runProgram(t *testing.T, url string, program []programStatement) (responses string) {
+// runProgram continues after errors, and returns the responses without generated and unused values, and the returned key of a pass or "".
+func runProgram(t *testing.T, url string, program []programStatement) (responses, pass string) {
 	connections := []*pgx.Conn{pgtest.Connect(t, url), pgtest.Connect(t, url)}
-	generated := map[string]string{"cart": "0", "token": ""}
+	generated := map[string]string{"cart": "0", "token": "", "pass": ""}
 	for _, statement := range program {
 		sql := strings.NewReplacer(":state", fmt.Sprint(crc32.ChecksumIEEE([]byte(responses))), ":cart", generated["cart"],
 			":receipt", strings.ToUpper(generated["cart"]+"/"+generated["token"])).Replace(statement.sql)
+		sql, isConditional := strings.CutPrefix(sql, `\if `)
+		if isConditional && crc32.ChecksumIEEE([]byte(responses))%2 == 0 {
+			continue
+		}
 		result := connections[statement.connectionIndex].PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read()
 		responses += fmt.Sprintf("\n%d: %s -> %s%s", statement.connectionIndex, statement.sql, result.CommandTag, sqlstate.GetCode(result.Err))
 		for _, row := range result.Rows {
@@ -160,7 +181,7 @@ func runProgram(t *testing.T, url string, program []programStatement) (responses
 			}
 		}
 	}
-	return responses
+	return responses, generated["pass"]
 }
 
 func readShopState(t *testing.T, url string) generatedState {
@@ -175,7 +196,7 @@ func (b *testBranch) landRecord() string {
 		cause := draft.Problems[0].Cause
 		b.t.Log(draft.Problems[0])
 		require.Regexp(b.t, "--omit|--literal|--unasserted|new branch", cause)
-		for _, kind := range []string{"rolled back", "one now()", "draws a key", "currval"} {
+		for _, kind := range []string{"rolled back", "one now()", "draws a key", "currval", "generated value"} {
 			if strings.Contains(cause, kind) {
 				return "rejected: " + kind
 			}
@@ -211,13 +232,15 @@ func TestRandomProgramsLandWhatPlainSQLWrites(t *testing.T) {
 				reference.Exec(t, sql)
 			}
 			initial := readShopState(t, f.AppURL)
-			responses := runProgram(t, b.URL, program)
+			responses, pass := runProgram(t, b.URL, program)
 			t.Log(responses)
-			isValid := runProgram(t, reference.URL, program) == responses
+			referenceResponses, _ := runProgram(t, reference.URL, program)
+			isValid := referenceResponses == responses
 			outcome := b.landRecord()
 			switch {
 			case outcome == "landed":
 				assertSameRelations(t, readShopState(t, reference.URL), readShopState(t, f.AppURL))
+				assert.Contains(t, f.queryText(t, `ARRAY(SELECT id FROM passes)`), pass)
 			case isValid:
 				outcome = "falsely " + outcome
 				fallthrough

@@ -3,7 +3,6 @@ package undo_test
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -133,6 +132,13 @@ func (s state) satisfiesConstraints() bool {
 	return true
 }
 
+// listInsertedAccounts runs source as plain SQL, rolls it back, and returns the keys of the accounts that it inserted.
+func (f *fixture) listInsertedAccounts(source string) []string {
+	pgtest.Execute(f.t, f.admin, `BEGIN; ALTER TABLE accounts ADD is_original bool DEFAULT true; ALTER TABLE accounts ALTER is_original DROP DEFAULT;`+source)
+	defer pgtest.Execute(f.t, f.admin, `ROLLBACK`)
+	return pgtest.QueryValue[[]string](f.t, f.admin, `SELECT ARRAY(SELECT 'public.accounts id=' || id FROM accounts WHERE is_original IS NULL)`)
+}
+
 func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 	f := newFixture(t, propertySchemaSQL)
 	outcomeCounts := map[string]int{}
@@ -140,6 +146,7 @@ func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 		pgtest.Execute(f.t, f.customer, propertyRowsSQL)
 		original := f.readState()
 		source := drawScript(t, statementTemplates, 1, 6)
+		insertedKeys := f.listInsertedAccounts(source)
 		writes, _, refusal := f.commit(t, source)
 		require.NoError(t, refusal)
 		landed := f.readState()
@@ -147,6 +154,13 @@ func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 		pgtest.Execute(f.t, f.customer, customerScript)
 		current := f.readState()
 		expected, conflicts := revertState(original, landed, current)
+		for _, key := range insertedKeys {
+			// The counter of an account that was deleted and inserted again is the proposal's own value.
+			landedCount := getOrderCount(landed[key])
+			if original[key] != nil && getOrderCount(original[key]) != landedCount && getOrderCount(current[key]) != landedCount && current[key] != nil {
+				conflicts = append(conflicts, key)
+			}
+		}
 
 		file, err := f.buildUndo(t, writes)
 		if err != nil {
@@ -156,18 +170,6 @@ func TestUndoRestoresEveryTableAndKeepsCustomersWrites(t *testing.T) {
 		}
 		t.Log(source, customerScript, file.Source)
 		_, failingKeys, refusal := f.commit(t, file.Source)
-		for _, write := range writes {
-			rows, err := write.Parse()
-			require.NoError(t, err)
-			if rows.Before != nil || write.Table.Name != "public.accounts" {
-				continue
-			}
-			// The counter of an account that was inserted again can be the proposal's own value.
-			key := "public.accounts id=" + *rows.After["id"]
-			if slices.Contains(failingKeys, key) && getOrderCount(current[key]) != getOrderCount(landed[key]) {
-				conflicts = append(conflicts, key)
-			}
-		}
 		if len(conflicts) == 0 && expected.satisfiesConstraints() {
 			require.NoError(t, refusal, failingKeys)
 			require.Equal(t, expected, f.readState())

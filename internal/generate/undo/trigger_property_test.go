@@ -150,12 +150,19 @@ func (f *fixture) readTriggerState() state {
 func (f *fixture) buildPlainInverse(source string) (inverse string) {
 	pgtest.Execute(f.t, f.customer, "BEGIN")
 	defer pgtest.Execute(f.t, f.customer, "ROLLBACK")
-	before := f.readTriggerState()
+	initial := f.readTriggerState()
+	before := initial
 	for statement := range strings.Lines(source) {
 		pgtest.Execute(f.t, f.customer, statement)
 		after := f.readTriggerState()
 		inverse = formatInverse(before, after) + inverse
 		before = after
+	}
+	// A reinserted row gets its original values, also if a trigger had changed one before the delete.
+	for key, row := range initial {
+		if strings.HasPrefix(key, "lines ") && before[key] == nil {
+			inverse += fmt.Sprintf("UPDATE lines SET was_large = %v WHERE id = %v;", row["was_large"], row["id"])
+		}
 	}
 	return inverse
 }
@@ -187,8 +194,7 @@ const (
 // compareUndoWithPlainSQL runs one case and returns its outcome.
 func (f *fixture) compareUndoWithPlainSQL(t *rapid.T) string {
 	pgtest.Execute(f.t, f.customer, triggerRowsSQL)
-	originalRows := f.readTriggerState()
-	original := originalRows.selectApplicationColumns()
+	original := f.readTriggerState().selectApplicationColumns()
 	source := drawScript(t, triggerStatementTemplates, 1, 4)
 	inverse := f.buildPlainInverse(source)
 	if inverse == "" {
@@ -203,12 +209,6 @@ func (f *fixture) compareUndoWithPlainSQL(t *rapid.T) string {
 	// The reference is valid if it keeps the customer's writes.
 	reference := f.tryPlainSQL(inverse)
 	isValid := len(conflicts) == 0 && reference != nil && maps.EqualFunc(merged, reference.selectApplicationColumns(), maps.Equal)
-	for key, row := range reference {
-		// A reinserted row has its original values, also if an earlier statement's trigger had changed one.
-		if strings.HasPrefix(key, "lines ") && original[key] != nil && landed[key] == nil {
-			row["was_large"] = originalRows[key]["was_large"]
-		}
-	}
 	const timesQuery = `SELECT coalesce(json_object_agg(id, first_line_at), '{}') FROM invoices`
 	firstLineTimes := pgtest.QueryValue[map[string]any](f.t, f.customer, timesQuery)
 
