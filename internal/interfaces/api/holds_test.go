@@ -210,7 +210,7 @@ func TestOverrideCoversOneFreezeAndIsAudited(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first, repeated)
 	id := f.rehearse(t, client.Submission{Source: validSource, Land: true}, newResult(1)).ID
-	require.Equal(t, "waiting for the end of the freeze by operator: quarter end", f.recheck(t, id).Progress)
+	require.Regexp(t, `^waiting for the end of the freeze by operator: quarter end; then waiting for a landing window \(\*\), until `, f.recheck(t, id).Progress)
 
 	_, err = f.client.Override(t.Context(), id, first.Freeze.ID, "no scope")
 	requireProblem(t, err, model.ErrorForbidden)

@@ -143,12 +143,16 @@ func (b *browser) setValue(selector, value string) {
 	b.useElement(selector, fmt.Sprintf(`node.value = %[1]s; if (node.value !== %[1]s) return "It has another value."`, b.quoteString(value)))
 }
 
-// clickAndConfirm clicks a button, and then the confirmation in its dialog.
+// clickAndConfirm clicks a button, and then the confirmation in its dialog, again if the page had not yet shown an earlier change.
 func (b *browser) clickAndConfirm(selector string) {
 	b.t.Helper()
 	b.clickElement(selector)
 	b.clickElement("#confirm")
-	b.waitUntil("no dialog", `document.querySelector("dialog")?.outerHTML ?? ""`, func(text string) bool { return text == "" })
+	b.waitUntil("no dialog", `(() => {
+		const dialog = document.querySelector("dialog");
+		if (dialog?.innerText.includes("confirm again")) dialog.querySelector("#confirm").click();
+		return dialog?.outerHTML ?? "";
+	})()`, func(text string) bool { return text == "" })
 }
 
 func (b *browser) submitToken(token string) {

@@ -44,7 +44,7 @@ func TestPageFreezesSchedulesAndOverrides(t *testing.T) {
 	f.waitForText("Frozen by operator: " + hostileText)
 
 	f.openPage("/proposals/" + proposal.ID)
-	f.waitForText("Landings are frozen by operator since", "It lands only after the freeze by operator has ended.")
+	f.waitForText("Landings are frozen by operator since", "It lands only after the freeze by operator has ended, and its ")
 	f.confirmWithValue("#override", "#reason", "urgent")
 	f.waitForText("by operator: urgent", "It lands only after its requested time")
 	require.Equal(t, 18250, f.getBalance(1))

@@ -152,6 +152,7 @@ function openDialog(opened, identity) {
   let shown = opened;
   const action = async () => {
     const query = { ...opened.query, ...getQuery?.() };
+    updateDialog();
     // A hold and other persons' approvals can change before the next poll.
     const confirmedText = shown.text;
     shownProposal = await loadProposal(shownProposal.id);
