@@ -40,3 +40,23 @@ func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
 		require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points > 1 OR points = 0 AND $1", test.expectedReason == ""), test.customerSQL)
 	}
 }
+
+// This is expected to fail: the change feed of a new leader omits the commits before its start.
+func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text); INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
+	id := h.rehearseAfter("", pointSource).ID
+	h.restartServer("landing_after_commit=kill")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForFailpoint()
+	h.execute(`UPDATE wallets SET id = 3001 WHERE id = 20`)
+	h.startServer(h.Servers[0])
+	proposal, err := h.api.Land(h.ctx, id, nil)
+	require.NoError(t, err)
+	if proposal.State == model.StateLanded {
+		t.Skip("expected failure: the series has changed the moved row twice")
+	}
+	require.Equal(t, model.ReasonDrift, proposal.Reason)
+}

@@ -168,3 +168,10 @@ func TestRemovalChangesTheVersionOfItsObject(t *testing.T) {
 		assert.Equal(t, otherVersion, pgtest.QueryValue[int64](t, admin, versionSQL, "history"), removal.kind.Name)
 	}
 }
+
+func TestOverwriteCannotBeDeclaredForAPartition(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE orders (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+		CREATE TABLE test_orders PARTITION OF orders DEFAULT`)
+	require.ErrorContains(t, declaration.Add(t.Context(), database.Connect(t), declaration.Overwrite, "test_orders.note"), "not a view or a partition")
+}

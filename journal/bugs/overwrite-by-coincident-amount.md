@@ -1,0 +1,27 @@
+# A constant passed as the rehearsed amount
+
+Found by an independent model tester.
+
+## How it showed
+
+The rehearsal of `SET balance = 105` changed 100 to 105. A customer inserted a row with 100, and the landing replaced that.
+
+## Cause
+
+For a new row, the rule compared only the amount.
+
+## Fix
+
+The amount does not count if the result is the number that the rehearsal gave to every row.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+`points = points + 1` in a function is refused for a new row that starts from the one value that all rehearsed rows had. About 40 recorded verdicts of such constants changed to refusals.
+
+## Test
+
+`constant_with_rehearsed_amount.txtar` of `TestCases` in internal/engine/overwrite.
