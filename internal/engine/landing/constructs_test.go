@@ -142,7 +142,8 @@ func TestUnrelatedColumnDoesNotBlockARepairedCheck(t *testing.T) {
 
 func TestCaughtConstraintErrorIsARead(t *testing.T) {
 	f := newFixture(t, "")
-	request := f.prepare(`DO $$ BEGIN INSERT INTO accounts VALUES (90, 5); EXCEPTION WHEN unique_violation THEN INSERT INTO notes VALUES (90, 'exists'); END $$`, 0)
+	request := f.prepare(`-- pgland:overwrite accounts.id
+		DO $$ BEGIN INSERT INTO accounts VALUES (90, 5); EXCEPTION WHEN unique_violation THEN INSERT INTO notes VALUES (90, 'exists'); END $$`, 0)
 	f.beforeFence = func() { f.write(`DELETE FROM accounts WHERE id = 90`) }
 	requireRefusal(t, f.landWithin(request, 10), model.ReasonDrift)
 }
