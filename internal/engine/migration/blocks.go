@@ -11,7 +11,7 @@ import (
 )
 
 const divisionHint = "Write COMMIT between them to accept that gap, with a BEGIN after it if the file has a later COMMIT. Or reorder them: " +
-	"new objects first, then triggers and defaults, then the backfill of the new columns, and then constraints and indexes."
+	"new objects and their rows first, then triggers and defaults, then the backfill of the new columns, and then constraints and indexes."
 
 func (r *Rehearser) getBlock(transactionNumber int) *schemastep.Block {
 	if r.blocks == nil {

@@ -28,18 +28,23 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		sql                    string
 		earlierLine, laterLine int
 	}{
-		"copy and rename":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nALTER TABLE events RENAME TO old_events;\nALTER TABLE copy RENAME TO events;", 4, 5},
-		"backfill and trigger": {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = balance * 100;\n" + newTriggerSQL, 4, 5},
-		"backfill and default": {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = 0;\nALTER TABLE accounts ALTER cents SET DEFAULT 0;", 4, 5},
-		"trigger and copy":     {"CREATE TABLE copy (id int);\n" + newTriggerSQL + "\nINSERT INTO copy SELECT id FROM accounts;", 4, 5},
-		"suspended trigger":    {"DROP TRIGGER keep_row ON accounts;\nUPDATE accounts SET balance = 0;\n" + newTriggerSQL, 3, 4},
-		"suspended constraint": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nUPDATE accounts SET kind = 'c';\nALTER TABLE accounts ADD CHECK (kind = 'c');", 3, 4},
-		"copy and delete":      {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
-		"rename and scale":     {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
-		"unvalidated check":    {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
-		"suspended cascade":    {"ALTER TABLE events DROP CONSTRAINT own_account;\nDELETE FROM accounts WHERE id = 0;\nALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts;", 3, 4},
-		"rule before default":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
-		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');", 3, 5},
+		"copy and rename":           {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nALTER TABLE events RENAME TO old_events;\nALTER TABLE copy RENAME TO events;", 4, 5},
+		"backfill and trigger":      {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = balance * 100;\n" + newTriggerSQL, 4, 5},
+		"backfill and default":      {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = 0;\nALTER TABLE accounts ALTER cents SET DEFAULT 0;", 4, 5},
+		"trigger and copy":          {"CREATE TABLE copy (id int);\n" + newTriggerSQL + "\nINSERT INTO copy SELECT id FROM accounts;", 4, 5},
+		"suspended trigger":         {"DROP TRIGGER keep_row ON accounts;\nUPDATE accounts SET balance = 0;\n" + newTriggerSQL, 3, 4},
+		"suspended constraint":      {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nUPDATE accounts SET kind = 'c';\nALTER TABLE accounts ADD CHECK (kind = 'c');", 3, 4},
+		"copy and delete":           {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
+		"rename and scale":          {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
+		"unvalidated check":         {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
+		"suspended cascade":         {"ALTER TABLE events DROP CONSTRAINT own_account;\nDELETE FROM accounts WHERE id = 0;\nALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts;", 3, 4},
+		"backfill of a reused name": {"ALTER TABLE accounts RENAME balance TO old_balance;\nALTER TABLE accounts ADD balance bigint;\nUPDATE accounts SET balance = old_balance WHERE balance IS NULL;", 3, 5},
+		"sequence and default":      {"CREATE SEQUENCE numbers;\nSELECT setval('numbers', (SELECT max(id) FROM events));\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');", 4, 5},
+		"default and sequence":      {"CREATE SEQUENCE numbers;\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');\nSELECT setval('numbers', 100);", 4, 5},
+		"replaced default":          {"ALTER TABLE events ADD status text NOT NULL DEFAULT 'new';\nUPDATE events SET status = 'pending';\nALTER TABLE events ALTER status SET DEFAULT 'pending';", 4, 5},
+		"trigger and constants":     {"CREATE TABLE rates (fee int);\n" + newTriggerSQL + "\nINSERT INTO rates VALUES (7);", 4, 5},
+		"rule before default":       {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename":      {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -81,6 +86,10 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		{`BEGIN; SET CONSTRAINTS accounts_rank_id_fkey IMMEDIATE; ALTER TABLE accounts DROP CONSTRAINT accounts_rank_id_fkey;
 		  ALTER TABLE accounts ALTER rank_id SET DEFAULT 1; UPDATE accounts SET rank_id = 1 WHERE rank_id IS NULL; ALTER TABLE accounts ALTER rank_id DROP DEFAULT;
 		  ALTER TABLE accounts ADD CONSTRAINT accounts_rank_id_fkey FOREIGN KEY (rank_id) REFERENCES ranks INITIALLY DEFERRED; COMMIT;`, 2},
+		{`BEGIN; ALTER TABLE accounts DROP CONSTRAINT accounts_rank_id_fkey; ALTER TABLE accounts RENAME rank_id TO level_id;
+		  ALTER TABLE accounts ADD CONSTRAINT accounts_level_id_fkey FOREIGN KEY (level_id) REFERENCES ranks; COMMIT;`, 2},
+		{`CREATE TABLE schema_migrations (version text); BEGIN; ALTER TABLE accounts ALTER level_id DROP NOT NULL; ALTER TABLE accounts RENAME note TO remark;
+		  INSERT INTO schema_migrations VALUES ('1'); COMMIT;`, 2},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)
@@ -152,4 +161,13 @@ func TestStepsAcceptWhatTheirStatementsDo(t *testing.T) {
 		f.landMigration(sql)
 	}
 	require.True(t, pgtest.QueryValue[bool](t, f.admin, `SELECT attnotnull FROM pg_attribute WHERE attrelid = 'shops'::regclass AND attname = 'address'`))
+}
+
+func TestUniqueIndexPrecedesTheCodeOfItsBlock(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(triggerSchemaSQL)
+	steps := f.landMigration(`BEGIN;
+		CREATE OR REPLACE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO plans VALUES (9, NEW.kind) ON CONFLICT (name) DO NOTHING; RETURN NEW; END';
+		CREATE UNIQUE INDEX ON plans (name); COMMIT`)
+	require.Equal(t, "create index plans_name_idx on plans", steps[0].Description)
 }

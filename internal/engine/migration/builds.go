@@ -98,7 +98,7 @@ func (b builder) verifyBuilds(ctx context.Context, step schemastep.Step) error {
 }
 
 func (b builder) runScan(ctx context.Context, build schemastep.Build) error {
-	problem, err := findUnprovenCode(ctx, b.session, build.ListEvaluatedSQL()...)
+	problem, err := findUnprovenScanCode(ctx, b.session, build)
 	switch {
 	case err != nil:
 		return err
@@ -126,7 +126,7 @@ func (b builder) addConstraint(ctx context.Context, step schemastep.Step, build 
 // runProbe reads the rows that VALIDATE CONSTRAINT would, and so ignores row security.
 func (b builder) runProbe(ctx context.Context, build schemastep.Build) error {
 	connection := b.session.GetConnection()
-	problem, err := findUnprovenCode(ctx, b.session, build.ListEvaluatedSQL()...)
+	problem, err := findUnprovenScanCode(ctx, b.session, build)
 	if err != nil {
 		return err
 	}

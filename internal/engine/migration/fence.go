@@ -53,7 +53,7 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 	}
 	defer finish()
 	return fences.Run(ctx, fence.Transaction{Connection: connection, LockWait: maintenanceLockWait}, func(ctx context.Context, guard *fence.Guard) error {
-		var baseline string
+		var baseline guardBaseline
 		err := w.prepareFence(ctx, guard, verifiedTables, isLast, verify)
 		if err == nil && isGuarded {
 			err = w.session.beginGuard(ctx)
@@ -74,7 +74,7 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 		}
 		batch.Queue(`SELECT pg_catalog.set_config('lock_timeout', $1, true), pg_catalog.set_config('pgland.fence_started_at', pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.numeric::pg_catalog.text, true)`,
 			fmt.Sprint(fences.GetWaitLimit().Milliseconds()*2/3))
-		queueStatements(batch, transaction, tables)
+		queueStatements(batch, transaction, tables, baseline)
 		if isGuarded {
 			w.session.queueGuardEnd(batch, baseline)
 		}
@@ -96,7 +96,7 @@ func (w *stepWorker) needsGuard(ctx context.Context, transaction schemastep.Tran
 }
 
 // queueStatements takes those of transaction's tables that the role can lock.
-func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, tables []string) {
+func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, tables []string, baseline guardBaseline) {
 	// Customers write the tables in an unknown order. The opposite one would deadlock in every attempt.
 	rand.Shuffle(len(tables), func(left, right int) { tables[left], tables[right] = tables[right], tables[left] })
 	for _, table := range tables {
@@ -105,7 +105,10 @@ func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, table
 		}
 		batch.Queue(fmt.Sprintf("LOCK TABLE %s IN %s MODE", table, transaction.ReferenceLockMode))
 	}
-	for _, sql := range transaction.Statements {
+	for index, sql := range transaction.Statements {
+		if index > 0 {
+			baseline.queueSettingsCheck(batch)
+		}
 		batch.Queue(sql)
 	}
 }

@@ -18,15 +18,26 @@ func (s *session) beginGuard(ctx context.Context) error {
 	return s.VerifyWritable()
 }
 
+// guardBaseline has the results of pgland.describe_schema_session and pgland.describe_schema_settings. It is empty without a guard.
+type guardBaseline struct{ session, settings string }
+
 // readGuardBaseline follows beginGuard, and precedes the statements that can run the application's code.
-func (s *session) readGuardBaseline(ctx context.Context) (baseline string, err error) {
-	err = s.GetConnection().QueryRow(ctx, `SELECT pgland.describe_schema_session()`).Scan(&baseline)
+func (s *session) readGuardBaseline(ctx context.Context) (baseline guardBaseline, err error) {
+	err = s.GetConnection().QueryRow(ctx, `SELECT pgland.describe_schema_session(), pgland.describe_schema_settings()`).Scan(&baseline.session, &baseline.settings)
 	return baseline, err
 }
 
+// queueSettingsCheck fails if the application's code has changed what a later statement means.
+func (b guardBaseline) queueSettingsCheck(batch *pgx.Batch) {
+	if b.settings != "" {
+		batch.Queue(`SELECT pgland.require_schema_settings($1::pg_catalog.text)`, b.settings)
+	}
+}
+
 // queueGuardEnd fails if the application's code has changed anything since baseline.
-func (s *session) queueGuardEnd(batch *pgx.Batch, baseline string) {
-	batch.Queue(`SELECT pgland.end_schema_guard($1::pg_catalog.text, $2::pg_catalog.jsonb)`, s.secret, baseline)
+func (s *session) queueGuardEnd(batch *pgx.Batch, baseline guardBaseline) {
+	baseline.queueSettingsCheck(batch)
+	batch.Queue(`SELECT pgland.end_schema_guard($1::pg_catalog.text, $2::pg_catalog.jsonb)`, s.secret, baseline.session)
 }
 
 // runGuarded calls work with the guards of an execution, in the open transaction.

@@ -114,3 +114,26 @@ func TestProbeIgnoresRowSecurity(t *testing.T) {
 	require.Equal(t, pgerrcode.CheckViolation, requireRefusal(t, f.lander.Land(t.Context(), request), model.ReasonSQLError).SQLState)
 	require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM pg_constraint WHERE conrelid = 'events'::regclass`))
 }
+
+func TestIndexIsRefusedIfALiteralCanRunAVolatileDomainCheck(t *testing.T) {
+	f := newFixture(t)
+	runPsql(t, f.branch, `
+		CREATE FUNCTION write_log() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.events; RETURN true; END';
+		CREATE FUNCTION is_tag(text) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN IF $1 IS NULL THEN RETURN write_log(); END IF; RETURN true; END';
+		CREATE DOMAIN tag AS text CHECK (is_tag(VALUE));
+		CREATE TABLE notes (id int, tags tag[])`)
+	require.Contains(t, requireRefusal(t, f.rehearseMigration(`CREATE INDEX ON notes (id) WHERE tags = '{a}'`), model.ReasonUnsupported).Message, "write_log")
+	require.NoError(t, f.rehearseMigration(`CREATE INDEX ON notes (id); CREATE INDEX ON plans (lower(name))`))
+}
+
+func TestFunctionCannotChangeWhatALaterStatementOfItsFenceMeans(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`
+		CREATE TABLE "Other".accounts (LIKE accounts INCLUDING CONSTRAINTS);
+		CREATE FUNCTION select_schema(text) RETURNS text STABLE LANGUAGE plpgsql AS
+		  $$ BEGIN RETURN (SELECT set_config('search_path', $1, true) FROM public.plans WHERE id = 3); END $$`)
+	step := f.planStep(`ALTER TABLE plans ADD tenant text DEFAULT select_schema('"Other"')`)
+	step.Commit.Statements = append(step.Commit.Statements, `ALTER TABLE accounts DROP CONSTRAINT known_kind`, `RESET search_path`)
+	f.primary.Exec(t, `INSERT INTO plans VALUES (3)`)
+	require.Contains(t, requireRefusal(t, f.lander.Land(t.Context(), f.newRequest(step)), model.ReasonUnsupported).Message, "changes a setting")
+}

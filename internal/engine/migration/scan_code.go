@@ -47,6 +47,22 @@ type reachableCode struct {
 	IsApplicationObject bool
 }
 
+// findUnprovenScanCode is findUnprovenCode for the scans of build. A literal gets the type of a column, whose input can check a domain.
+func findUnprovenScanCode(ctx context.Context, current *session, build schemastep.Build) (problem string, err error) {
+	texts := build.ListEvaluatedSQL()
+	tableOIDs, err := current.resolveTables(ctx, build.Table)
+	if err != nil || len(texts) == 0 {
+		return "", err
+	}
+	typeNames, err := queryCatalog(ctx, current, pgx.RowTo[string], `
+		SELECT quote_ident(typname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+		WHERE attrelid = ANY ($1::oid[]) AND t.oid >= 16384 AND typtype <> 'e' AND (typtype <> 'b' OR typelem <> 0)`, tableOIDs)
+	if err != nil {
+		return "", err
+	}
+	return findUnprovenCode(ctx, current, slices.Concat(texts, typeNames)...)
+}
+
 // findUnprovenCode describes code that texts can reach, and that could do more than compute a value. It returns "" if there is none.
 func findUnprovenCode(ctx context.Context, current *session, texts ...string) (problem string, err error) {
 	var names, calledNames []string

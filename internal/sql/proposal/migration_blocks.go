@@ -98,7 +98,9 @@ func (p *fileParser) describeDataStatement(statement *pg.Node, line int) schemas
 			return conjunct.GetNullTest().GetNulltesttype() == pg.NullTestType_IS_NULL && column == name &&
 				slices.Contains([]string{"", update.Relation.Relname, update.Relation.Alias.GetAliasname()}, qualifier)
 		}
-		if !slices.ContainsFunc(syntax.ListConjuncts(update.WhereClause), isNullTest) {
+		if slices.ContainsFunc(syntax.ListConjuncts(update.WhereClause), isNullTest) {
+			described.FilledColumns = append(described.FilledColumns, name)
+		} else {
 			described.AssignedColumns = append(described.AssignedColumns, name)
 		}
 	}

@@ -42,9 +42,10 @@ type DataStatement struct {
 	// CallsFunctions is true if it calls a function that can read a table, and IsOpaque if it can write any.
 	CallsFunctions bool
 	IsOpaque       bool
-	// IsUpdate is true if its only write is an UPDATE. AssignedColumns then omits those that its WHERE clause requires to be NULL.
+	// IsUpdate is true if its only write is an UPDATE. That assigns FilledColumns, which its WHERE clause requires to be NULL, and AssignedColumns.
 	IsUpdate        bool
 	AssignedColumns []string
+	FilledColumns   []string
 	// ReadColumns are in the values of an UPDATE.
 	ReadColumns []string
 }
@@ -54,17 +55,23 @@ type Block struct {
 	// Start precedes the first schema statement, and current follows the last one so far.
 	Start, current []Object
 	behaviorLine   int
-	coreLine       int
+	viewLine       int
+	// statefulDefaultLine is that of a default with [defaultChange.usesState].
+	statefulDefaultLine int
+	coreLine            int
 	// removalLine is that of a step after which a table has fewer rules than at the start.
 	removalLine  int
 	defaultLines map[objectKey]int
-	// dataLine is that of a data statement that uses an existing table, and writeLines has those that write one, by its name.
+	// dataLine is that of a data statement that uses an existing table, and tableLines has those by the table's name. writeLines has those that write it.
 	dataLine   int
+	opaqueLine int
+	tableLines map[string]int
 	writeLines map[string]int
 }
 
 const (
 	missedWriteCause = "a customer's write between them would get the effect of only one"
+	bothEffectsCause = "a customer's write between them would get the effects of both"
 	fewerRulesCause  = "a refusal of the second would leave a table without a constraint or a trigger"
 )
 
@@ -86,32 +93,66 @@ func (b *Block) isBackfill(statement DataStatement) bool {
 	})
 }
 
+// versionTables are those in which migration tools record a file at the end of its block. Customers do not use them.
+var versionTables = []string{
+	"SequelizeMeta", "__EFMigrationsHistory", "__diesel_schema_migrations", "_prisma_migrations", "_sqlx_migrations", "alembic_version", "ar_internal_metadata",
+	"databasechangelog", "databasechangeloglock", "django_migrations", "doctrine_migration_versions", "flyway_schema_history", "goose_db_version",
+	"knex_migrations", "migrations", "pgmigrations", "phinxlog", "schema_migrations",
+}
+
+func (s DataStatement) recordsVersion() bool {
+	return len(s.WrittenTables) == 1 && !s.IsOpaque && !s.CallsFunctions && !slices.ContainsFunc(s.Tables, func(table string) bool { return !slices.Contains(versionTables, table) })
+}
+
 // AddChange takes the block's statements in one data change. An error is a *DivisionError.
 func (b *Block) AddChange(statements []DataStatement) error {
 	earlierDataLine := b.dataLine
 	isExistingTable := func(name string) bool { return !b.isNewTable(name) }
 	for _, statement := range statements {
-		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
-		usesExisting := writesExisting || statement.CallsFunctions || slices.ContainsFunc(statement.Tables, isExistingTable)
-		switch {
-		case b.removalLine > 0:
-			return &DivisionError{b.removalLine, statement.Line, fewerRulesCause}
-		case !usesExisting:
+		if statement.recordsVersion() {
 			continue
-		case writesExisting && b.isBackfill(statement):
-		case b.behaviorLine > 0:
-			return &DivisionError{b.behaviorLine, statement.Line, "a customer's write between them would get the effects of both"}
-		case writesExisting && earlierDataLine > 0:
-			return &DivisionError{earlierDataLine, statement.Line, missedWriteCause}
 		}
-		for column, line := range b.defaultLines {
-			if slices.Contains(statement.WrittenTables, column.table) && slices.Contains(statement.AssignedColumns, column.name) && slices.Contains(statement.ReadColumns, column.name) {
-				return &DivisionError{line, statement.Line, "a customer's write between them would get the effects of both"}
-			}
+		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
+		err := b.checkDataStatement(statement, writesExisting, earlierDataLine)
+		if err != nil {
+			return err
 		}
-		b.dataLine = cmp.Or(b.dataLine, statement.Line)
+		if writesExisting || statement.CallsFunctions || slices.ContainsFunc(statement.Tables, isExistingTable) {
+			b.dataLine = cmp.Or(b.dataLine, statement.Line)
+		}
+		if statement.IsOpaque {
+			b.opaqueLine = statement.Line
+		}
+		for _, table := range statement.Tables {
+			b.tableLines = setLine(b.tableLines, table, statement.Line)
+		}
 		for _, table := range statement.WrittenTables {
 			b.writeLines = setLine(b.writeLines, table, statement.Line)
+		}
+	}
+	return nil
+}
+
+// checkDataStatement compares statement with the block's earlier parts. earlierDataLine is dataLine without the statement's own data change.
+func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool, earlierDataLine int) error {
+	isBackfill := writesExisting && b.isBackfill(statement)
+	// After a rename or a trigger, the NULL in a column with an existing name can be a customer's.
+	fillsOnlyNewColumns := isBackfill && !slices.ContainsFunc(statement.FilledColumns, func(column string) bool {
+		return b.hasExisting(kindColumn, statement.WrittenTables[0], column)
+	})
+	switch liveLine := cmp.Or(b.behaviorLine, b.statefulDefaultLine); {
+	case b.removalLine > 0:
+		return &DivisionError{b.removalLine, statement.Line, fewerRulesCause}
+	case !writesExisting && liveLine > 0:
+		return &DivisionError{liveLine, statement.Line, "a customer's write between them could use a table or a sequence that is not filled yet"}
+	case b.viewLine > 0 || b.behaviorLine > 0 && !fillsOnlyNewColumns:
+		return &DivisionError{cmp.Or(b.viewLine, b.behaviorLine), statement.Line, bothEffectsCause}
+	case writesExisting && !isBackfill && earlierDataLine > 0:
+		return &DivisionError{earlierDataLine, statement.Line, missedWriteCause}
+	}
+	for column, line := range b.defaultLines {
+		if slices.Contains(statement.WrittenTables, column.table) && slices.Contains(statement.AssignedColumns, column.name) && slices.Contains(statement.ReadColumns, column.name) {
+			return &DivisionError{line, statement.Line, bothEffectsCause}
 		}
 	}
 	return nil
@@ -144,8 +185,14 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 		if step.effect.removesRule && hasFewerRules(b.Start, after) {
 			b.removalLine = cmp.Or(b.removalLine, step.Line)
 		}
-		for _, column := range step.effect.defaults {
-			b.defaultLines = setLine(b.defaultLines, column, step.Line)
+		if step.effect.kind == effectBehavior && step.effect.replacesView {
+			b.viewLine = step.Line
+		}
+		for _, change := range step.effect.defaults {
+			b.defaultLines = setLine(b.defaultLines, change.column, step.Line)
+			if change.usesState {
+				b.statefulDefaultLine = step.Line
+			}
 		}
 	}
 	b.current = after
@@ -165,9 +212,16 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 			return &DivisionError{b.writeLines[key.table], step.Line, "a customer's write between them would escape the constraint, which stays NOT VALID"}
 		}
 	}
-	for _, column := range step.effect.defaults {
-		// NOT NULL finds a row that got neither the data change nor the default.
-		if line := b.writeLines[column.table]; line > 0 && !after[column].IsNotNull {
+	for _, change := range step.effect.defaults {
+		line := cmp.Or(b.tableLines[change.column.table], b.opaqueLine)
+		if change.usesState {
+			line = cmp.Or(line, b.dataLine)
+		}
+		switch {
+		case line == 0 || change.isAdded:
+		case change.isDrop && (!change.hadDefault || !change.isExisting || b.defaultLines[change.column] > 0):
+		case !change.hadDefault && !change.usesState && after[change.column].IsNotNull: // That finds a row without a value.
+		default:
 			return &DivisionError{line, step.Line, "a row that a customer inserts between them would get the effect of neither"}
 		}
 	}
@@ -233,10 +287,12 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 		isReplacement := step.effect.reusesName || step.effect.kind == effectRule && slices.ContainsFunc(core, func(earlier Step) bool {
 			return earlier.effect.removesConstraint && earlier.sharesTable(step)
 		})
-		// A write can satisfy a new rule only through such a step's default or trigger.
-		supplierIndex := slices.IndexFunc(core, func(earlier Step) bool {
-			return step.effect.kind == effectRule && earlier.effect.kind >= effectDefault && (earlier.Commit.Table == "" || earlier.sharesTable(step))
-		})
+		// The constraints that the core drops can outlast its renames, if the replacement needs the new names.
+		if isReplacement && len(step.Builds) > 0 && slices.ContainsFunc(core, step.usesObjectOf) && canDelayRemovals(core, steps[index:]) {
+			before = append(before, combineSteps(slices.DeleteFunc(slices.Clone(core), Step.isRemoval)))
+			core = slices.DeleteFunc(core, func(earlier Step) bool { return !earlier.isRemoval() })
+		}
+		supplierIndex := slices.IndexFunc(core, step.canDependOn)
 		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf)
 		isUsedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
 			return len(later.Builds) == 0 && later.effect.kind != effectComment && later.usesObjectOf(step)
@@ -256,6 +312,25 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 		before = append(before, combineSteps(core))
 	}
 	return append(before, after...), nil
+}
+
+func (s Step) isRemoval() bool { return s.effect.kind == effectRemoval }
+
+// canDelayRemovals reports whether core has renames and removals, and neither it nor later changes what a write does in another way.
+func canDelayRemovals(core, later []Step) bool {
+	return slices.ContainsFunc(core, Step.isRemoval) && slices.ContainsFunc(core, func(step Step) bool { return step.effect.isRename }) &&
+		!slices.ContainsFunc(core, func(step Step) bool {
+			return step.effect.kind >= effectDefault && !step.effect.isRename || len(step.Builds) > 0
+		}) &&
+		!slices.ContainsFunc(later, func(step Step) bool { return step.effect.kind >= effectDefault })
+}
+
+// canDependOn reports whether a write could satisfy the rule of s only through the default or the code of earlier.
+// Code rather depends on a unique index, for ON CONFLICT.
+func (s Step) canDependOn(earlier Step) bool {
+	isIndex := len(s.Builds) > 0 && s.Builds[0].Kind == BuildIndex
+	return s.effect.kind == effectRule && (earlier.effect.kind == effectDefault || earlier.effect.kind == effectBehavior && (!isIndex || earlier.effect.isRename)) &&
+		(earlier.Commit.Table == "" || earlier.sharesTable(s))
 }
 
 // usesObjectOf reports whether s names an object that other creates. A foreign key also uses a key of its referenced table.

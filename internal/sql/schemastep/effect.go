@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
 type effectKind int
@@ -41,8 +43,33 @@ type effect struct {
 	createdNames []string
 	// usedNames are those in the step's SQL.
 	usedNames []string
-	// defaults has the columns whose default the step sets.
-	defaults []objectKey
+	// isRename is true for a RENAME, and replacesView if the step gives an existing name another query.
+	isRename     bool
+	replacesView bool
+	defaults     []defaultChange
+}
+
+// defaultChange sets or drops the default of a column of an existing table.
+type defaultChange struct {
+	column objectKey
+	isDrop bool
+	// isAdded is true if the statement's group adds the column, and hadDefault is from before that group. isExisting is false if the block adds it.
+	isAdded    bool
+	hadDefault bool
+	isExisting bool
+	// usesState is true if the new default calls a function that can read a table or a sequence.
+	usesState bool
+}
+
+// statelessFunctions are common in defaults.
+var statelessFunctions = []string{"clock_timestamp", "gen_random_uuid", "now", "timezone", "uuid_generate_v4", "uuidv4", "uuidv7"}
+
+func usesState(expression *pg.Node) bool {
+	return syntax.Contains(expression, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		return isCall && !slices.Contains(statelessFunctions, name)
+	})
 }
 
 // startsCore reports whether the later steps of a block must commit with this one.
@@ -92,6 +119,8 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 	if len(p.listAdded()) == 0 {
 		result.kind = effectAdjustment
 	}
+	result.isRename = tree.GetRenameStmt() != nil
+	result.replacesView = tree.GetViewStmt() != nil
 	after := indexObjects(p.After)
 	renameType := tree.GetRenameStmt().GetRenameType()
 	for _, object := range p.Before {
@@ -163,8 +192,13 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 			if isExisting {
 				result.kind = max(result.kind, effectDefault)
 			}
-			if command.Def != nil && p.isExistingTable(p.TableOID) {
-				result.defaults = append(result.defaults, column.getKey())
+			if p.isExistingTable(p.TableOID) {
+				// A column that the group adds follows every earlier data change.
+				index := slices.IndexFunc(p.GroupStart, column.isSameObject)
+				result.defaults = append(result.defaults, defaultChange{
+					column: column.getKey(), isDrop: command.Def == nil, isAdded: index < 0, hadDefault: index >= 0 && p.GroupStart[index].HasDefault,
+					isExisting: isExisting, usesState: usesState(command.Def),
+				})
 			}
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname

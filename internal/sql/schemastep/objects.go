@@ -50,6 +50,7 @@ type Object struct {
 	Properties string
 	// MissingValue is that of a column in the rows that are older than it. No comparison includes it.
 	MissingValue string
+	HasDefault   bool
 }
 
 // ObjectsQuery describes the application's schema. Its search_path must have only pg_catalog.
@@ -79,14 +80,15 @@ const ObjectsQuery = `
 	  -- A foreign key has such a row for each referenced partition.
 	  WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_constraint parent WHERE parent.oid = c.conparentid AND parent.conrelid = c.conrelid))
 	SELECT kind, o.oid, coalesce(parent_oid, 0), table_oid, nspname::text, relname::text, name::text, relkind = 'p', relfilenode, is_not_null, definition, coalesce(privileges, ''), properties,
-	  coalesce(CASE kind WHEN 'column' THEN (SELECT attmissingval::text FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, '')
+	  coalesce(CASE kind WHEN 'column' THEN (SELECT attmissingval::text FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, ''),
+	  coalesce(CASE kind WHEN 'column' THEN (SELECT atthasdef FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, false)
 	FROM objects o JOIN relations r ON r.oid = table_oid
 	UNION ALL
 	SELECT 'type', t.oid, 0, t.oid, nspname, typname, typname, false, 0, false,
-	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', ''
+	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', '', false
 	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype IN ('e', 'd') OR typacl IS NOT NULL
 	UNION ALL
-	SELECT 'function', p.oid, 0, p.oid, nspname, proname, p.oid::regprocedure::text, false, 0, false, hashtextextended(pg_get_functiondef(p.oid), 0)::text, '', '', ''
+	SELECT 'function', p.oid, 0, p.oid, nspname, proname, p.oid::regprocedure::text, false, 0, false, hashtextextended(pg_get_functiondef(p.oid), 0)::text, '', '', '', false
 	FROM pg_catalog.pg_proc p JOIN schemas n ON n.oid = pronamespace
 	WHERE prokind <> 'a' AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`
 

@@ -19,7 +19,6 @@ CREATE OR REPLACE FUNCTION pgland.describe_schema_session() RETURNS jsonb
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN jsonb_build_object(
-    'identity', ARRAY[current_setting('session_authorization'), current_setting('role')],
     'violation_count', pg_stat_get_xact_numscans('pgland.violations'::regclass),
     'shared_write_count', pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) + (
       SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
@@ -32,6 +31,20 @@ BEGIN
       SELECT coalesce(jsonb_object_agg(oid, pg_stat_get_xact_function_calls(oid)), '{}') FROM pg_proc
       WHERE oid >= 16384 AND provolatile = 'v' AND pg_stat_get_xact_function_calls(oid) > 0
         AND pronamespace IN (SELECT oid FROM pg_namespace WHERE pgland.is_user_schema(nspname))));
+END $$;
+
+-- The settings on which the meaning of a later statement depends. This and the next function have no SET clause, which would hide one.
+CREATE OR REPLACE FUNCTION pgland.describe_schema_settings() RETURNS text LANGUAGE sql
+RETURN ARRAY(SELECT current_setting(name) FROM unnest('{search_path, role, session_authorization, TimeZone, DateStyle, IntervalStyle, timezone_abbreviations,
+  array_nulls, check_function_bodies, default_table_access_method, default_tablespace, standard_conforming_strings, transform_null_equals}'::text[]) name)::text;
+
+-- Follows each statement of a guarded transaction.
+CREATE OR REPLACE FUNCTION pgland.require_schema_settings(expected text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF pgland.describe_schema_settings() COLLATE pg_catalog."C" OPERATOR(pg_catalog.<>) expected THEN
+    RAISE 'the schema statement cannot be part of a migration: its function changes a setting, such as search_path or the role' USING ERRCODE = 'PL002',
+      HINT = 'Give the function a SET clause instead.';
+  END IF;
 END $$;
 
 -- Raises an error if the transaction has done more than its schema statements since describe_schema_session returned baseline.
@@ -53,7 +66,6 @@ BEGIN
   problem := CASE
     WHEN function_name IS NOT NULL THEN format('it calls the volatile function %s, which could change anything', function_name)
     WHEN actual -> 'row_write_count' <> baseline -> 'row_write_count' THEN 'it writes rows, as through an event trigger, and only the data change may'
-    WHEN actual -> 'identity' <> baseline -> 'identity' THEN 'it changes the role or the session authorization'
     WHEN actual -> 'shared_write_count' <> baseline -> 'shared_write_count' THEN 'it writes roles, databases or large objects'
     WHEN actual -> 'violation_count' <> baseline -> 'violation_count' THEN 'it catches the error of an operation that no proposal may perform'
     -- enable_functions deletes the copies of disable_functions.
