@@ -17,6 +17,7 @@ const (
 		CREATE TRIGGER keep_row BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row();
 		CREATE VIEW plan_names AS SELECT name FROM plans;
 		ALTER TABLE ledger ADD CONSTRAINT known_account FOREIGN KEY (account_id) REFERENCES accounts, ADD CONSTRAINT paid CHECK (amount > 0);
+		CREATE FUNCTION count_plans() RETURNS int STABLE LANGUAGE sql AS 'SELECT count(*) FROM public.plan_names';
 		CREATE UNIQUE INDEX one_event ON events (id);`
 	newTriggerSQL = "CREATE TRIGGER fill_row BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row();"
 )
@@ -28,27 +29,29 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		sql                    string
 		earlierLine, laterLine int
 	}{
-		"copy and rename":           {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nALTER TABLE events RENAME TO old_events;\nALTER TABLE copy RENAME TO events;", 4, 5},
-		"backfill and trigger":      {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = balance * 100;\n" + newTriggerSQL, 4, 5},
-		"backfill and default":      {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = 0;\nALTER TABLE accounts ALTER cents SET DEFAULT 0;", 4, 5},
-		"trigger and copy":          {"CREATE TABLE copy (id int);\n" + newTriggerSQL + "\nINSERT INTO copy SELECT id FROM accounts;", 4, 5},
-		"suspended trigger":         {"DROP TRIGGER keep_row ON accounts;\nUPDATE accounts SET balance = 0;\n" + newTriggerSQL, 3, 4},
-		"suspended constraint":      {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nUPDATE accounts SET kind = 'c';\nALTER TABLE accounts ADD CHECK (kind = 'c');", 3, 4},
-		"copy and delete":           {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
-		"rename and scale":          {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
-		"unvalidated check":         {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
-		"suspended cascade":         {"ALTER TABLE events DROP CONSTRAINT own_account;\nDELETE FROM accounts WHERE id = 0;\nALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts;", 3, 4},
-		"backfill of a reused name": {"ALTER TABLE accounts RENAME balance TO old_balance;\nALTER TABLE accounts ADD balance bigint;\nUPDATE accounts SET balance = old_balance WHERE balance IS NULL;", 3, 5},
-		"sequence and default":      {"CREATE SEQUENCE numbers;\nSELECT setval('numbers', (SELECT max(id) FROM events));\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');", 4, 5},
-		"default and sequence":      {"CREATE SEQUENCE numbers;\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');\nSELECT setval('numbers', 100);", 4, 5},
-		"replaced default":          {"ALTER TABLE events ADD status text NOT NULL DEFAULT 'new';\nUPDATE events SET status = 'pending';\nALTER TABLE events ALTER status SET DEFAULT 'pending';", 4, 5},
-		"trigger and constants":     {"CREATE TABLE rates (fee int);\n" + newTriggerSQL + "\nINSERT INTO rates VALUES (7);", 4, 5},
-		"rule before default":       {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
-		"build after a rename":      {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
+		"copy and rename":             {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nALTER TABLE events RENAME TO old_events;\nALTER TABLE copy RENAME TO events;", 4, 5},
+		"backfill and trigger":        {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = balance * 100;\n" + newTriggerSQL, 4, 5},
+		"backfill and default":        {"ALTER TABLE accounts ADD cents int;\nUPDATE accounts SET cents = 0;\nALTER TABLE accounts ALTER cents SET DEFAULT 0;", 4, 5},
+		"trigger and copy":            {"CREATE TABLE copy (id int);\n" + newTriggerSQL + "\nINSERT INTO copy SELECT id FROM accounts;", 4, 5},
+		"suspended trigger":           {"DROP TRIGGER keep_row ON accounts;\nUPDATE accounts SET balance = 0;\n" + newTriggerSQL, 3, 4},
+		"suspended constraint":        {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nUPDATE accounts SET kind = 'c';\nALTER TABLE accounts ADD CHECK (kind = 'c');", 3, 4},
+		"copy and delete":             {"CREATE TABLE copy (id int);\nINSERT INTO copy SELECT id FROM events;\nCREATE INDEX ON copy (id);\nDELETE FROM events;", 4, 6},
+		"rename and scale":            {"ALTER TABLE accounts RENAME balance TO cents;\nUPDATE accounts SET cents = cents * 100;", 3, 4},
+		"unvalidated check":           {"DELETE FROM events WHERE amount = 1;\nALTER TABLE events ADD CHECK (amount > 1) NOT VALID;", 3, 4},
+		"suspended cascade":           {"ALTER TABLE events DROP CONSTRAINT own_account;\nUPDATE events SET amount = 0;\nALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts;", 3, 4},
+		"backfill of a reused name":   {"ALTER TABLE accounts RENAME balance TO old_balance;\nALTER TABLE accounts ADD balance bigint;\nUPDATE accounts SET balance = old_balance WHERE balance IS NULL;", 3, 5},
+		"sequence and default":        {"CREATE SEQUENCE numbers;\nSELECT setval('numbers', (SELECT max(id) FROM events));\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');", 4, 5},
+		"default and sequence":        {"CREATE SEQUENCE numbers;\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');\nSELECT setval('numbers', 100);", 4, 5},
+		"replaced default":            {"ALTER TABLE events ADD status text NOT NULL DEFAULT 'new';\nUPDATE events SET status = 'pending';\nALTER TABLE events ALTER status SET DEFAULT 'pending';", 4, 5},
+		"trigger and constants":       {"CREATE TABLE rates (fee int);\n" + newTriggerSQL + "\nINSERT INTO rates VALUES (7);", 4, 5},
+		"suspended key and a trigger": {"ALTER TABLE accounts DROP CONSTRAINT own_plan;\nUPDATE accounts SET plan_id = 2;\nALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;", 3, 4},
+		"rule before default":         {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename":        {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			runPsql(t, f.branch, triggerSchemaSQL+`ALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE`)
+			runPsql(t, f.branch, triggerSchemaSQL+`ALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE;
+				ALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans`)
 			refusal := requireRefusal(t, f.rehearseMigration("BEGIN;\n"+test.sql+"\nCOMMIT;"), model.ReasonUnsupported)
 			require.Contains(t, refusal.Message, fmt.Sprintf("lines %d and %d", test.earlierLine, test.laterLine))
 			require.Contains(t, refusal.Hint, "COMMIT")
@@ -83,9 +86,11 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		  ALTER TABLE accounts ALTER plan_id SET NOT NULL; ALTER TABLE accounts ALTER plan_id DROP DEFAULT; COMMIT;`, 3},
 		{"BEGIN;" + replacedTriggerSQL + `CREATE TABLE notes (id int); CREATE UNIQUE INDEX ON notes (id); GRANT SELECT ON notes TO PUBLIC;
 		  ALTER TABLE accounts ADD note_id int REFERENCES notes (id), ALTER balance SET NOT NULL; COMMIT;`, 6},
-		{`BEGIN; SET CONSTRAINTS accounts_rank_id_fkey IMMEDIATE; ALTER TABLE accounts DROP CONSTRAINT accounts_rank_id_fkey;
-		  ALTER TABLE accounts ALTER rank_id SET DEFAULT 1; UPDATE accounts SET rank_id = 1 WHERE rank_id IS NULL; ALTER TABLE accounts ALTER rank_id DROP DEFAULT;
-		  ALTER TABLE accounts ADD CONSTRAINT accounts_rank_id_fkey FOREIGN KEY (rank_id) REFERENCES ranks INITIALLY DEFERRED; COMMIT;`, 2},
+		{`ALTER TABLE plans ADD rank_id int CONSTRAINT own_rank REFERENCES ranks;
+		  BEGIN; SET CONSTRAINTS own_rank IMMEDIATE; ALTER TABLE plans DROP CONSTRAINT own_rank;
+		  ALTER TABLE plans ALTER rank_id SET DEFAULT 1; UPDATE plans SET rank_id = 1 WHERE rank_id IS NULL; ALTER TABLE plans ALTER rank_id DROP DEFAULT;
+		  ALTER TABLE plans ADD CONSTRAINT own_rank FOREIGN KEY (rank_id) REFERENCES ranks INITIALLY DEFERRED; COMMIT;`, 4},
+		{`BEGIN; CREATE OR REPLACE VIEW plan_names AS SELECT name FROM plans WHERE id = 1; ALTER TABLE ranks ADD plan_count int DEFAULT count_plans(); COMMIT;`, 1},
 		{`BEGIN; ALTER TABLE accounts DROP CONSTRAINT accounts_rank_id_fkey; ALTER TABLE accounts RENAME rank_id TO level_id;
 		  ALTER TABLE accounts ADD CONSTRAINT accounts_level_id_fkey FOREIGN KEY (level_id) REFERENCES ranks; COMMIT;`, 2},
 		{`CREATE TABLE schema_migrations (version text); BEGIN; ALTER TABLE accounts ALTER level_id DROP NOT NULL; ALTER TABLE accounts RENAME note TO remark;

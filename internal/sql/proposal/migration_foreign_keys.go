@@ -16,7 +16,7 @@ const postponedDropNote = "The foreign key stays until the statement that adds i
 
 // constraintCommand identifies the only subcommand of an ALTER TABLE in a block.
 type constraintCommand struct {
-	table, name                     string
+	table, tableName, name          string
 	transactionNumber, settingCount int
 }
 
@@ -36,30 +36,38 @@ func findConstraintCommand(statement schemastep.Statement, isAddition bool) (fou
 	default:
 		return found
 	}
-	return constraintCommand{schemastep.FormatRelation(alteration.Relation), found.name, statement.TransactionNumber, len(statement.Settings)}
+	return constraintCommand{schemastep.FormatRelation(alteration.Relation), alteration.Relation.Relname, found.name, statement.TransactionNumber, len(statement.Settings)}
 }
 
-// postponeForeignKeyDrops follows markBlocks. It moves no drop past code that could catch the key's error.
+// postponeForeignKeyDrops follows markBlocks. It moves a drop only past ALTER TABLE, and past plain updates of its own table.
 func (p *fileParser) postponeForeignKeyDrops() {
 	sections := p.migration.Sections
 	for index := range len(sections) - 1 {
 		current, next := &sections[index], &sections[index+1]
-		if slices.ContainsFunc(current.BlockStatements, func(statement schemastep.DataStatement) bool { return statement.IsOpaque || statement.CallsFunctions }) {
-			continue
-		}
-		for _, drop := range slices.Clone(current.SchemaStatements) {
+		for start := len(current.SchemaStatements) - 1; start >= 0; start-- {
+			drop := current.SchemaStatements[start]
 			dropped := findConstraintCommand(drop, false)
 			if dropped.name == "" || index > 0 && len(current.SchemaStatements) == 1 {
 				continue
 			}
 			position := slices.IndexFunc(next.SchemaStatements, func(later schemastep.Statement) bool { return findConstraintCommand(later, true) == dropped })
-			if position < 0 {
+			isOtherChange := func(statement schemastep.DataStatement) bool {
+				return !statement.IsUpdate || statement.CallsFunctions || !slices.Equal(statement.Tables, []string{dropped.tableName})
+			}
+			if position < 0 || slices.ContainsFunc(current.BlockStatements, isOtherChange) ||
+				slices.ContainsFunc(slices.Concat(current.SchemaStatements[start:], next.SchemaStatements[:position]), isOtherThanAlterTable) {
 				continue
 			}
-			current.SchemaStatements = slices.DeleteFunc(current.SchemaStatements, func(other schemastep.Statement) bool { return other.Line == drop.Line && other.SQL == drop.SQL })
+			current.SchemaStatements = slices.Delete(current.SchemaStatements, start, start+1)
 			drop.PostponedPastLine = current.ChangeLine
 			next.SchemaStatements = slices.Insert(next.SchemaStatements, position, drop)
 			p.addNote(drop.Line, postponedDropNote)
 		}
 	}
+}
+
+// isOtherThanAlterTable is true for a RENAME too.
+func isOtherThanAlterTable(statement schemastep.Statement) bool {
+	parsed, err := syntax.Parse(statement.SQL)
+	return err != nil || parsed[0].Node.GetAlterTableStmt() == nil
 }

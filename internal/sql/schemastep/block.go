@@ -235,6 +235,10 @@ func (o Observation) checkPostponedDrop(statement Statement) error {
 	}
 	after := indexObjects(o.After)
 	for _, object := range o.Before {
+		// A trigger could catch the constraint's error.
+		if object.Kind == kindTrigger && (object.TableOID == o.TableOID || o.isPartitioned(o.TableOID)) {
+			return &DivisionError{statement.Line, statement.PostponedPastLine, fewerRulesCause}
+		}
 		if after[object.getKey()].Kind != "" {
 			continue
 		}

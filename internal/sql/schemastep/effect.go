@@ -116,7 +116,7 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 		return effect{kind: effectComment}
 	}
 	// A statement without a recorded effect can depend on an earlier one.
-	if len(p.listAdded()) == 0 {
+	if len(p.listAdded()) == 0 || p.statement.CanEvaluateCall() {
 		result.kind = effectAdjustment
 	}
 	result.isRename = tree.GetRenameStmt() != nil
@@ -203,6 +203,9 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname
 			result.createdNames = append(result.createdNames, name)
+			if slices.ContainsFunc(command.Def.GetColumnDef().Constraints, usesState) {
+				result.kind = max(result.kind, effectAdjustment) // The value of the existing rows can depend on an earlier statement.
+			}
 			earlier, _ := find(p.Before, name, true)
 			if _, isExisting := find(p.After, name, true); isExisting && earlier.Kind == "" {
 				result.kind = effectBehavior

@@ -156,6 +156,10 @@ func (o Observation) isTable(oid uint32) bool {
 	return slices.ContainsFunc(o.Before, func(object Object) bool { return object.OID == oid && object.isTable() })
 }
 
+func (o Observation) isPartitioned(oid uint32) bool {
+	return slices.ContainsFunc(o.Before, func(object Object) bool { return object.TableOID == oid && object.IsPartitioned })
+}
+
 func (o Object) isTable() bool {
 	return o.Kind == kindRelation && (o.Definition == "r" || o.Definition == "p")
 }
