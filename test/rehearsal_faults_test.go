@@ -126,3 +126,14 @@ func TestRehearsalSurvivesAPartitionBetweenItsHostAndTheServers(t *testing.T) {
 	require.NoError(t, h.Partition([]string{h.Servers[0].Name, h.Servers[1].Name}, []string{h.BranchHosts[0].Name}))
 	h.requireRehearsalOutcomes(submitted.ID, "passed")
 }
+
+// A failover can keep a host's registration of a rehearsal, and discard both its outcome and its removal.
+func TestIdleHostRemovesARegistrationThatAFailoverRevived(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.submitAs(h.GetToken(), client.Submission{Source: creditSource})
+	require.NoError(t, clock.Sleep(h.ctx, 3*time.Second)) // The host has then removed any registration of its own.
+	h.execute(`UPDATE pgland.proposals SET state = 'rehearsing', lease_owner = 'former',
+		rehearsal_host_seed = (SELECT token_seed FROM pgland.branch_hosts)`)
+	h.waitForSQL(`SELECT state = 'rehearsed' FROM pgland.proposals WHERE id = $1`, id)
+}

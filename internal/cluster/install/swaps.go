@@ -37,6 +37,19 @@ const (
 		  AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE relname = expected.name::name AND relnamespace = c.relnamespace)`
 )
 
+// stagingTriggerCondition selects the rows of pg_trigger that pgland_shadow.attach_job has moved to a table.
+const stagingTriggerCondition = `tgname ~ '^pgland_shadow_[0-9]+(_guard)?$' AND tgparentid = 0`
+
+const listStagedTablesSQL = `SELECT DISTINCT c.oid, format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+	JOIN pg_namespace n ON n.oid = relnamespace WHERE ` + stagingTriggerCondition + ` AND nspname !~ '` + ownSchemaPattern + `'`
+
+// formatStagingTriggerDrop locks table before any object of a job, which is the order of customers' writes.
+func formatStagingTriggerDrop(table string) string {
+	return `LOCK TABLE ONLY ` + table + `; SELECT set_config('pgland.staged_table', ` + buildRegclassLiteral(table) + `::oid::text, true);
+		DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), '; '), '')
+		  FROM pg_trigger WHERE tgrelid = current_setting('pgland.staged_table')::oid AND ` + stagingTriggerCondition + `); END $$`
+}
+
 // IsBarrierPassed reports whether every snapshot sees the rows of a shadow job's barrier
 // table. Vacuum marks a page all-visible only then, counting the snapshots that
 // standbys report. A standby replays that mark only once its own older snapshots

@@ -33,7 +33,7 @@ var errMissingTables = errors.New("the schema pgland was restored without its ta
 
 // Uninstall removes every object that Install created, including the history of
 // proposals. It keeps a login that another database of the cluster still uses.
-// It refuses while a server is running or an effect is undelivered, unless
+// It refuses while a server is running, an effect is undelivered or a schema step is unfinished, unless
 // force is true. It always refuses while the rewrite after a swap is unfinished.
 func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	connection, err := connectAdmin(ctx, adminURL)
@@ -95,6 +95,9 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := waitForOlderSnapshots(ctx, connection); err != nil {
 		return err
 	}
+	if _, err := alterTables(ctx, connection, listStagedTablesSQL, formatStagingTriggerDrop); err != nil {
+		return err
+	}
 	stop, err := startTerminatingConflicts(ctx, connection)
 	if err != nil {
 		return err
@@ -109,14 +112,18 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 
 func checkUnused(ctx context.Context, connection *pgx.Conn) error {
 	var serverCount, effectCount int64
+	var stepID string
 	err := connection.QueryRow(ctx, `SELECT
 		(SELECT count(*) FROM pgland.servers WHERE heartbeat_at > now() - interval '10 seconds'),
-		(SELECT count(*) FROM pgland.effects WHERE state <> 'delivered')`).Scan(&serverCount, &effectCount)
+		(SELECT count(*) FROM pgland.effects WHERE state <> 'delivered'),
+		(SELECT coalesce(min(proposal_id), '') FROM pgland.schema_cleanups)`).Scan(&serverCount, &effectCount, &stepID)
 	switch {
 	case err != nil:
 		return err
 	case effectCount > 0:
 		return fmt.Errorf("%d effects are not delivered and would be lost: wait for them or resolve them, or use --force", effectCount)
+	case stepID != "":
+		return fmt.Errorf("the schema step %s may leave an index or a constraint: with a server running, let its migration land or cancel it, or use --force", stepID)
 	case serverCount > 0:
 		return fmt.Errorf("%d pgland servers are running: stop them, or use --force", serverCount)
 	}

@@ -150,19 +150,15 @@ func (r *hostRunner) RunTask(ctx context.Context, task *hostapi.Task) (any, erro
 
 // Run keeps the registration of the long rehearsals and the clock current. It sends no query while there are none.
 func (r *hostRunner) Run(ctx context.Context) {
-	var hasRegistrations bool
 	var observedAt time.Time
 	(&Options{Logger: r.logger}).repeat(ctx, "register the running rehearsals", heartbeatInterval, nil, func(ctx context.Context) error {
+		// An idle host registers too, because a failover can revive a registration that it has removed.
 		tokenSeed, leases := r.detachLongTasks()
-		if len(leases) == 0 && !hasRegistrations {
-			return nil
-		}
 		ctx, cancel := context.WithTimeout(ctx, hostapi.HeartbeatTimeout)
 		defer cancel()
 		lost, err := r.store.RegisterHostedRehearsals(ctx, tokenSeed, leases)
-		hasRegistrations = err != nil || len(leases) > 0
 		r.cancelTasks(lost)
-		if err == nil && time.Since(observedAt) >= landing.ClockSampleInterval {
+		if err == nil && len(leases) > 0 && time.Since(observedAt) >= landing.ClockSampleInterval {
 			observedAt = time.Now()
 			err = r.clock.Observe(ctx, r.pool)
 		}

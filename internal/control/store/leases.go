@@ -71,10 +71,11 @@ const (
 // countCrashSQL is true if the owner of a lease went silent without handing it over. $1 is the claiming server.
 var countCrashSQL = `EXISTS (SELECT FROM pgland.servers WHERE id = lease_owner AND id <> $1 AND NOT ` + isRecent("'"+LeaderTimeout.String()+"'") + `)`
 
-// formatIsolation is the SQL condition that a proposal in one of states is no suspect, or the oldest one.
-func formatIsolation(states string) string {
+// formatIsolation is the SQL condition that a proposal is no suspect, or the first of those rows p that
+// satisfy canRun. A running rehearsal precedes a queued one.
+func formatIsolation(canRun string) string {
 	return fmt.Sprintf(`(crash_count < %[1]d OR id = (
-		SELECT id FROM pgland.proposals WHERE state IN %[2]s AND crash_count >= %[1]d ORDER BY sequence_number LIMIT 1))`, suspectCrashCount, states)
+		SELECT id FROM pgland.proposals p WHERE %[2]s AND crash_count >= %[1]d ORDER BY state = 'queued', sequence_number LIMIT 1))`, suspectCrashCount, canRun)
 }
 
 // isOwnBuild is false once another build has replaced the database functions.
@@ -84,7 +85,8 @@ var isOwnBuild = `EXISTS (SELECT FROM pgland.function_set WHERE checksum = '` + 
 // live worker. activeIDs are those on which this server is working. A submitter's
 // repeated rehearsals come first, because their landings are waiting.
 func (s *Store) ClaimRehearsals(ctx context.Context, serverID string, activeIDs []string, limit int, timeout time.Duration) ([]Job, error) {
-	isClaimable := `state IN ('queued', 'rehearsing') AND ` + canRehearse + ` AND ` + formatIsolation(`('rehearsing')`) + ` AND NOT ` + formatOwnerAlive("$1", "$5", "$6") +
+	canRun := `state IN ('queued', 'rehearsing') AND ` + canRehearse
+	isClaimable := canRun + ` AND ` + formatIsolation(canRun) + ` AND NOT ` + formatOwnerAlive("$1", "$5", "$6") +
 		` AND NOT ` + formatHostAlive("$7", "$6")
 	now := time.Now()
 	return s.claim(ctx, newWrite(), `
@@ -137,7 +139,8 @@ func (s *Store) ClearOldestRunningXID(ctx context.Context, proposalID string) er
 func (s *Store) ClaimLandings(ctx context.Context, serverID string, activeIDs []string, limit int) ([]Job, error) {
 	batch := newKeyedWrite()
 	batch.Queue(`SELECT pgland.advance_successors($1)`, LandingTimeout)
-	isClaimable := `state IN ('sealing', 'landing') AND ` + formatIsolation(`('sealing', 'landing')`)
+	isClaimable := `state IN ('sealing', 'landing') AND ` + formatIsolation(`state IN ('sealing', 'landing') AND (staged_for > now()) IS NOT TRUE
+		AND NOT EXISTS (SELECT FROM pgland.paused_proposals WHERE proposal_id = p.id)`)
 	return s.claim(ctx, batch, `
 		UPDATE pgland.proposals SET lease_owner = $1, lease_token = lease_token + 1,
 		    crash_count = crash_count + (strategy <> 'series' AND `+countCrashSQL+`)::int

@@ -52,3 +52,22 @@ func TestLateObserverOfARestartEndsItsHold(t *testing.T) {
 	f.Exec(t, `SELECT pgland.record_restart(now(), 'observer')`)
 	assert.Equal(t, model.StateSealing, f.recheck(t, started.ID).State)
 }
+
+// A concurrent index build commits before the verdict's transaction tests the hold.
+func TestUnattendedRestartSuspendsASchemaStep(t *testing.T) {
+	t.Parallel()
+	f := newHoldFixture(t)
+	started := f.rehearse(t, client.Submission{Source: validSource, Land: true}, newResult(1))
+	f.Exec(t, `UPDATE pgland.proposals SET strategy = 'schema'; `+recordRestartSQL)
+	assert.Equal(t, model.StateRehearsed, f.getProposal(t, started.ID).State)
+}
+
+func TestObserverOfTwoRestartsReportsBoth(t *testing.T) {
+	t.Parallel()
+	f := newHoldFixture(t)
+	started := f.rehearse(t, client.Submission{Source: validSource, Land: true}, newResult(1))
+	f.Exec(t, recordRestartSQL)
+	f.Exec(t, `UPDATE pgland.unattended_restarts SET primary_started_at = primary_started_at - interval '1 second'`)
+	f.Exec(t, `SELECT pgland.record_restart(detected_at - interval '1 second', 'observer') FROM pgland.unattended_restarts`)
+	assert.Nil(t, f.recheck(t, started.ID).Hold)
+}

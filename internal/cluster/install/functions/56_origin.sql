@@ -83,14 +83,18 @@ BEGIN
   END IF;
   -- A server that was paused or disconnected while another ran is no observer.
   UPDATE pgland.unattended_restarts SET missing_observers = array_remove(missing_observers, server_name)
-  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + margin;
+  WHERE (primary_started_at = pg_postmaster_start_time() OR detected_at > previous_check_at) AND last_heartbeat_at < previous_check_at + margin;
   -- One observer suffices if this process ran, as a standby or after a quick restart, when it last saw the previous primary.
   -- After a longer absence another server may have worked on, and a restore may have erased its heartbeats.
   DELETE FROM pgland.unattended_restarts
-  WHERE primary_started_at = pg_postmaster_start_time() AND last_heartbeat_at < previous_check_at + margin
+  WHERE (primary_started_at = pg_postmaster_start_time() OR detected_at > previous_check_at) AND last_heartbeat_at < previous_check_at + margin
     AND (primary_started_at < previous_check_at + margin OR missing_observers = '{}');
   IF FOUND AND requested_ids IS NULL THEN
     UPDATE pgland.settings SET policy_version = policy_version + 1; -- The leader then starts the landings that it has held.
+  ELSIF NOT FOUND THEN
+    -- Other landings write nothing before their verdict's transaction tests the hold. A concurrent index build does.
+    PERFORM pgland.recheck_landing(id, deadline - now(), deadline - now()) FROM pgland.proposals
+    WHERE id = ANY (requested_ids) AND strategy = 'schema' AND state IN ('sealing', 'landing');
   END IF;
 END $$;
 
