@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,7 +20,7 @@ func ListBlockers(ctx context.Context, pool *primary.Pool) (blockers []string, e
 	i := &inspection{pool: pool}
 	for _, check := range []func(context.Context) error{
 		i.checkEventTriggers, i.checkPublications, i.checkProposalRoles, i.checkReadOnlyRoles, i.checkLoginTriggers,
-		i.checkRunnerLogins, i.checkDiskSpace, i.checkPreparedTransactions,
+		i.checkRunnerLogins, i.checkDiskSpace, i.checkPreparedTransactions, i.checkHeldLandings,
 	} {
 		if err := check(ctx); err != nil {
 			return nil, err
@@ -31,6 +32,19 @@ func ListBlockers(ctx context.Context, pool *primary.Pool) (blockers []string, e
 		}
 	}
 	return blockers, nil
+}
+
+// checkHeldLandings names the first landings that an unattended restart holds.
+func (i *inspection) checkHeldLandings(ctx context.Context) error {
+	var ids []string
+	err := i.pool.QueryRow(ctx, `SELECT ARRAY(SELECT id FROM pgland.proposals
+		WHERE id = ANY (ARRAY(SELECT unnest(held_proposal_ids) FROM pgland.unattended_restarts)) AND series_id IS NULL AND state NOT IN ('landed', 'refused')
+		ORDER BY sequence_number LIMIT 20)`).Scan(&ids)
+	if len(ids) > 0 {
+		i.addFinding("held_landings", LevelError, "PostgreSQL restarted unobserved, so these landings wait: "+strings.Join(ids, ", "),
+			"If the database was not restored, run `pgland land ID` for each. Otherwise run `pgland init --restored`.")
+	}
+	return err
 }
 
 // checkRunnerLogins logs in as each runner with the pool's password. Only a rejection by PostgreSQL is a finding.

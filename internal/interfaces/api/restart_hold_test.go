@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -31,6 +32,8 @@ func TestUnattendedRestartHoldsRequestedLandings(t *testing.T) {
 	held := f.recheck(t, started.ID)
 	require.Equal(t, model.StateRehearsed, held.State)
 	assert.Contains(t, held.Progress, "pgland land")
+	_, status := f.sendRequest(t, http.MethodGet, "/v1/status", f.token)
+	assert.Contains(t, status, "these landings wait: "+started.ID)
 
 	for _, id := range []string{unrequested.ID, started.ID} {
 		_, err = f.store.RequestLanding(t.Context(), id, "author", model.LandingTimes{})
