@@ -17,6 +17,8 @@ const minHotRowInterval = 15 * time.Millisecond
 // pgland changes them without blocking anyone, and then waits for these.
 type earlierWriters struct {
 	tableOIDs []uint32
+	// includesCreators adds the transactions that may have copied a guard with CREATE TABLE ... LIKE.
+	includesCreators bool
 	// transactionIDs are virtual ones. The first describeWriter sets them.
 	transactionIDs []string
 }
@@ -28,8 +30,9 @@ func (w *earlierWriters) describeWriter(ctx context.Context, control *pgx.Conn) 
 		SELECT coalesce(array_agg(DISTINCT virtualtransaction), '{}'), coalesce(min(format(
 		  'process %s (user %s, application "%s") has been writing %s since %s', pid, usename, application_name, relation::regclass, date_trunc('second', xact_start))), '')
 		FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
-		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = ANY ($1) AND mode = 'RowExclusiveLock'
-		  AND ($2::text[] IS NULL OR virtualtransaction = ANY ($2) OR pid IS NULL)`, w.tableOIDs, w.transactionIDs).Scan(&w.transactionIDs, &description)
+		WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = ANY ($1)
+		  AND (mode = 'RowExclusiveLock' OR $3 AND virtualtransaction IN (SELECT virtualtransaction FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'))
+		  AND ($2::text[] IS NULL OR virtualtransaction = ANY ($2) OR pid IS NULL)`, w.tableOIDs, w.transactionIDs, w.includesCreators).Scan(&w.transactionIDs, &description)
 	return description, err
 }
 

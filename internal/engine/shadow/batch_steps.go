@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -34,12 +35,25 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 		b.job.restoreTableNames(refusal)
 		// A table's constraint is violated only by a row that the step writes.
 		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
-		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager) {
+		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager || b.job.mayFailByTime(failure)) {
 			declination := newDeclination("that fails: %s", refusal.Message)
 			declination.SQLState = refusal.SQLState
 			return declination
 		}
 		return err
+	})
+}
+
+// mayFailByTime is true if failure, which may be nil, can be due to a row that is newer than the staged time:
+// code has raised it, or it is the violation of a CHECK constraint on a date or a time.
+func (p *plan) mayFailByTime(failure *pgconn.PgError) bool {
+	if !p.UsesTime || failure == nil {
+		return false
+	}
+	return pgerrcode.IsPLpgSQLError(failure.Code) || slices.ContainsFunc(p.tables, func(t *table) bool {
+		return slices.ContainsFunc(t.facts.Constraints, func(constraint constraintFacts) bool {
+			return constraint.Name == failure.ConstraintName && constraint.ReadsTime
+		})
 	})
 }
 

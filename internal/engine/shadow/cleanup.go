@@ -129,14 +129,14 @@ func (s *Stager) analyzeTables(ctx context.Context, control *pgx.Conn, jobID int
 	return nil
 }
 
-// dropJob first waits for the writers that can still call the job's triggers. A job with rewrites
+// dropJob first waits for the writers that can still call the job's triggers, and for uncommitted copies of its guards. A job with rewrites
 // loses its other objects at the first call, and remains until a call after their end.
 func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) error {
 	isRewriting, err := s.startRewrites(ctx, control, jobID, false)
 	if err != nil || isRewriting {
 		return err
 	}
-	var writers earlierWriters
+	writers := earlierWriters{includesCreators: true}
 	err = control.QueryRow(ctx, `SELECT ARRAY(SELECT live_oid FROM pgland_shadow.relations WHERE job_id = $1 AND kind = 'log')`, jobID).Scan(&writers.tableOIDs)
 	for hasWriter := true; hasWriter && err == nil; {
 		var writer string

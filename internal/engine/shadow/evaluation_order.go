@@ -40,6 +40,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		if syntax.Contains(node, isConditionalSubquery) {
 			p.eagerSteps = addDistinct(p.eagerSteps, p.step)
 		}
+		analyzed.hasSortedInput = analyzed.hasSortedInput || hasSortedInput(node)
 		syntax.Walk(node, func(part any) bool {
 			switch part := part.(type) {
 			case *pg.WindowDef:
@@ -58,6 +59,17 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		}
 	}
 	return nil
+}
+
+// hasSortedInput ignores the subqueries that return one value.
+func hasSortedInput(statement *pg.Node) (isFound bool) {
+	syntax.Walk(statement, func(node any) bool {
+		query, _ := node.(*pg.SelectStmt)
+		isFound = isFound || len(query.GetSortClause()) > 0
+		link, isLink := node.(*pg.SubLink)
+		return !isLink || link.SubLinkType == pg.SubLinkType_ANY_SUBLINK
+	})
+	return isFound
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

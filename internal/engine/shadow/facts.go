@@ -66,6 +66,8 @@ type constraintFacts struct {
 	// Scope is true for the rows that belong in the constraint's table.
 	Scope   string `json:"scope"`
 	IsValid bool   `json:"is_valid"`
+	// ReadsTime is true if it reads a date, a time or a range.
+	ReadsTime bool `json:"reads_time"`
 }
 
 // addTable inspects t, unless p has it. It returns an *unsupported.Error if t's definition keeps it from being staged.

@@ -71,6 +71,7 @@ SELECT json_build_object(
         'not_null_column', CASE WHEN contype = 'n' THEN (pgland.list_column_names(conrelid, conkey))[1] END,
         'condition', coalesce(pg_get_expr(conbin, conrelid), format('num_nulls(%I) = 0', coalesce((pgland.list_column_names(conrelid, conkey))[1], ''))),
         'scope', coalesce(pg_get_partition_constraintdef(conrelid), 'true'),
+        'reads_time', EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = conrelid AND attnum = ANY (conkey) AND typcategory IN ('D', 'R')),
         'is_valid', convalidated))
     FROM pg_constraint k JOIN tree ON tree.oid = conrelid
     WHERE (contype = 'c' OR (contype = 'n' AND NOT convalidated)) AND (conrelid = $1::oid OR coninhcount = 0)

@@ -42,8 +42,8 @@ func (p *planner) chooseInPlaceTables(ctx context.Context) error {
 		}
 	}
 	// A statement that needs the mirror would see the swapped rows without the inserted ones.
-	readerName, err := findSnapshotReader(ctx, p.connection, swappedOIDs)
-	if err != nil || readerName != "" {
+	readers, err := listSnapshotReaders(ctx, p.connection, swappedOIDs)
+	if err != nil || len(readers) > 0 {
 		return err
 	}
 	p.writesInPlace = true

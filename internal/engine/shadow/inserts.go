@@ -48,11 +48,17 @@ func (p *planner) addInsert(ctx context.Context, added write, target *table) err
 	case len(rows) == 0:
 		return p.addSelectedInsert(ctx, added, target, listedColumns)
 	}
+	earlierUseCount := len(p.sequenceUses)
 	for index := 0; err == nil && index < len(rows); index++ {
 		single := proto.CloneOf(added.node)
 		single.GetInsertStmt().SelectStmt.GetSelectStmt().ValuesLists = nil
 		setInsertedValues(single.GetInsertStmt(), insert.Cols, rows[index].GetList().Items)
 		err = p.addInsert(ctx, write{node: single, returned: added.returned}, target)
+	}
+	// The rows can be in several units, which are staged and repaired in any order.
+	uses := p.sequenceUses[earlierUseCount:]
+	if err == nil && len(rows) > 1 && slices.ContainsFunc(uses, func(use sequenceUse) bool { return use.owner != uses[0].owner }) {
+		return unsupported.New("Use INSERT ... SELECT with ORDER BY.", "its VALUES has subqueries, and its rows draw from a sequence in their order")
 	}
 	return err
 }

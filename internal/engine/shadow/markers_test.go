@@ -30,7 +30,7 @@ const (
 	releasingSQL  = `BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s; ` + readPointsSQL + `; ROLLBACK TO s`
 	tryCastSQL    = `CREATE FUNCTION try_cast(value text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN value::int; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';`
 	trappingSQL   = `CREATE FUNCTION read_and_release() RETURNS bigint LANGUAGE plpgsql %s AS $$
-		DECLARE seen bigint; BEGIN BEGIN seen := (` + readPointsSQL + `); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END; RETURN seen; END $$;
+		DECLARE seen bigint; BEGIN BEGIN seen := (` + readPointsSQL + `); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END; RETURN seen; END $$;
 		CREATE FUNCTION read_points() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (` + readPointsSQL + `); END';`
 )
 

@@ -78,18 +78,23 @@ func newLockContention(detail string) error {
 
 // chooseMirror follows the staging. It enables the mirror if a function may need it.
 func (j *job) chooseMirror(ctx context.Context) error {
-	readerName, err := findSnapshotReader(ctx, j.control, j.listSwappedOIDs())
-	if err != nil || readerName == "" {
+	readers, err := listSnapshotReaders(ctx, j.control, j.listSwappedOIDs())
+	if err != nil || len(readers) == 0 {
 		return err
 	}
 	return j.enableMirror(ctx)
 }
 
 // enableMirror does nothing if one statement can read both the old and the new files, or
-// the new ones without the rows that the landing inserts in place. The guard must fail that.
+// the new ones without the rows that the landing inserts in place. The guard must fail that. So it
+// must a reader of whole rows, which would otherwise fail on a marker with an error that no client retries.
 func (j *job) enableMirror(ctx context.Context) error {
 	canTrap, err := j.hasTrappingFunction(ctx)
 	if err != nil || canTrap || j.writesInPlace {
+		return err
+	}
+	readers, err := listSnapshotReaders(ctx, j.control, j.listSwappedOIDs())
+	if err != nil || slices.ContainsFunc(readers, snapshotReader.readsWholeRows) {
 		return err
 	}
 	j.mirror.isNeeded = true

@@ -28,6 +28,8 @@ type analyzedSQL struct {
 	needsRepair bool
 	// hasWindowOrder is true if a window, UNION ALL, VALUES, a function in FROM, or a temporary table that it reads, can give its rows an order.
 	hasWindowOrder bool
+	// hasSortedInput is true if a query that supplies its rows has ORDER BY.
+	hasSortedInput bool
 }
 
 // placement is the evaluation of a division in one unit.

@@ -180,7 +180,7 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 			return &p.step, err
 		}
 	}
-	for _, complete := range []func(context.Context) error{p.completeTables, p.checkLockingClauses, p.checkLoggedTables, p.bindFencedSteps, p.checkFunctionSettings} {
+	for _, complete := range []func(context.Context) error{p.completeTables, p.checkLockingClauses, p.checkSnapshotReaders, p.checkLoggedTables, p.bindFencedSteps, p.checkFunctionSettings} {
 		err = complete(ctx)
 		if err != nil {
 			return nil, err

@@ -53,3 +53,11 @@ func TestConjunctsOfAProjectedConditionAreEvaluatedAsInWhere(t *testing.T) {
 	f := startScenario(t, scenario{schema: schema})
 	f.requirePlainRowsAfterWrites(schema, `UPDATE items SET value = value + 1 WHERE kind = 'number' AND note::int > 0`, `INSERT INTO items VALUES (0, 0, 'abc', NULL)`)
 }
+
+func TestConstraintThatOnlyTheStagedTimeViolatesIsNoErrorOfTheFile(t *testing.T) {
+	f := newFixture(t, `ALTER TABLE accounts ADD created_at timestamptz, ADD CHECK (updated_at >= created_at)`)
+	current := f.stage(f.submit("-- pgland:overwrite accounts.updated_at\n" + addPoint))
+	f.write(`INSERT INTO accounts (id, customer_id, balance, created_at, updated_at) VALUES (0, 1, 1, now(), now())`)
+	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
+	assert.Contains(t, refusal.Message, "accounts_check")
+}

@@ -77,3 +77,13 @@ func TestRewriteStartsBesideAnOldSnapshot(t *testing.T) {
 	pgtest.Execute(t, reader, `COMMIT`)
 	f.waitForCleanup()
 }
+
+func TestRowThatACustomerRestoresGetsANewVersion(t *testing.T) {
+	f := newFixture(t, `DROP TRIGGER touch ON accounts`)
+	current := f.stage(f.submit(`UPDATE accounts SET points = points + 1 WHERE id > 100`))
+	f.write(`UPDATE accounts SET balance = balance + 1 WHERE id <= 100`)
+	cursor := f.queryText(`pg_current_xact_id()`)
+	f.write(`UPDATE accounts SET balance = balance - 1 WHERE id <= 100`)
+	f.requireLanded(current)
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM accounts WHERE id <= 100 AND xmin::text::bigint < `+cursor))
+}

@@ -308,10 +308,9 @@ func (s *script) buildOwnStores(w workspace) {
 	// If a customer has taken the key of an added row, storing must fail.
 	s.removeOwn = []string{t.formatCopyDeletion(w, t.expand(`(SELECT * FROM {keys} t WHERE %s)`, t.formatIsOwnRow(w)))}
 	s.storeOwn = []string{t.formatStore(w, t.expand(`{work}`))}
-	// The mirror has usually stored the same row. ON CONFLICT would search the index twice, and log a row lock.
+	// An equal row needs a new xmin too: a polling consumer may have read a version in between. ON CONFLICT would search the index twice, and log a row lock.
 	merge := w.expand(t, `MERGE INTO {copy} s USING {work} t ON {s=t}
-		WHEN MATCHED AND NOT record_image_eq(ROW(%s), ROW(%s)) THEN UPDATE SET (%s) = ROW(%[2]s) WHEN NOT MATCHED THEN INSERT (%[3]s) VALUES (%[2]s)`,
-		t.formatCopiedColumns("s"), t.formatCopiedColumns("t"), t.formatCopiedColumns(""))
+		WHEN MATCHED THEN UPDATE SET (%s) = ROW(%s) WHEN NOT MATCHED THEN INSERT (%[1]s) VALUES (%[2]s)`, t.formatCopiedColumns(""), t.formatCopiedColumns("t"))
 	deletedKeys := t.expand(`(SELECT * FROM {keys} WHERE ((%s) IN (SELECT %[1]s FROM {work})) IS NOT TRUE)`, t.formatHashableKey())
 	s.overwriteOwn = []string{t.formatCopyDeletion(w, deletedKeys), merge}
 	s.compare = s.buildMirrorComparison(w)

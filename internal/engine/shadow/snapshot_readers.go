@@ -4,10 +4,12 @@ import (
 	"context"
 	_ "embed"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
@@ -60,13 +62,65 @@ func (j *job) countYield(swapError error) error {
 }
 
 //go:embed snapshot_readers.sql
-var findSnapshotReaderSQL string
+var listSnapshotReadersSQL string
 
-// findSnapshotReader names a function through which a READ COMMITTED statement could read one of
-// leafOIDs with a snapshot that is older than the table's lock. It returns "" if there is none.
-func findSnapshotReader(ctx context.Context, connection *pgx.Conn, leafOIDs []uint32) (name string, err error) {
-	err = connection.QueryRow(ctx, findSnapshotReaderSQL, leafOIDs).Scan(&name)
-	return name, err
+// snapshotReader is a function through which a READ COMMITTED statement could read a table with a snapshot that is older than the table's lock.
+type snapshotReader struct {
+	Signature  string
+	Definition string
+	// MayCatchGuardError is true if it names the table, and may have a handler that matches SQLSTATE 40001.
+	MayCatchGuardError bool
+}
+
+func listSnapshotReaders(ctx context.Context, connection *pgx.Conn, leafOIDs []uint32) ([]snapshotReader, error) {
+	rows, _ := connection.Query(ctx, listSnapshotReadersSQL, leafOIDs)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[snapshotReader])
+}
+
+// checkSnapshotReaders declines a swap at which ordinary statements would get an error that they do not retry.
+func (p *planner) checkSnapshotReaders(ctx context.Context) error {
+	readers, err := listSnapshotReaders(ctx, p.connection, p.listSwappedOIDs())
+	for _, reader := range readers {
+		if reader.MayCatchGuardError {
+			return unsupported.New("Make that function VOLATILE, or name the errors that its handler is meant for.",
+				"function %s reads a written table with its caller's snapshot, and its exception handler could catch the error of a swap", reader.Signature)
+		}
+	}
+	return err
+}
+
+// readsWholeRows is true if r uses a relation's row as one value, which fetches the marker of an old snapshot.
+func (r snapshotReader) readsWholeRows() bool {
+	statements, err := syntax.Parse(r.Definition)
+	if err != nil {
+		return false
+	}
+	body, err := syntax.ParseFunction(r.Definition, statements[0].Node.GetCreateFunctionStmt())
+	return err == nil && slices.ContainsFunc(body.Fragments, func(fragment syntax.Fragment) bool { return hasWholeRowReference(fragment.Node) })
+}
+
+func hasWholeRowReference(root *pg.Node) bool {
+	var aliases []string
+	var expandedStars []*pg.ColumnRef
+	syntax.Walk(root, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			aliases = append(aliases, getAlias(node))
+		case *pg.ResTarget:
+			if countNodes[*pg.A_Star](node.Val.GetColumnRef()) > 0 {
+				expandedStars = append(expandedStars, node.Val.GetColumnRef())
+			}
+		}
+		return true
+	})
+	return syntax.Contains(root, func(node any) bool {
+		column, isColumn := node.(*pg.ColumnRef)
+		if !isColumn || slices.Contains(expandedStars, column) {
+			return false
+		}
+		isWhole := len(column.Fields) == 1 || column.Fields[1].GetAStar() != nil
+		return isWhole && slices.Contains(aliases, column.Fields[0].GetString_().GetSval())
+	})
 }
 
 // hasTrappingFunction reports whether a function can read a table with its caller's snapshot and

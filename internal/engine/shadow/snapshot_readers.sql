@@ -1,4 +1,4 @@
--- Names a function that is not volatile and may read one of the leaf tables $1: directly, through a
+-- Lists the functions that are not volatile and may read one of the leaf tables $1: directly, through a
 -- parent, a view or a row security policy, or in dynamic SQL.
 WITH RECURSIVE reached (oid) AS (
   SELECT coalesce(relid::oid, leaf) FROM unnest($1::oid[]) leaf LEFT JOIN pg_partition_ancestors(leaf) ON true
@@ -11,4 +11,5 @@ WITH RECURSIVE reached (oid) AS (
   WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND provolatile <> 'v' AND pgland.is_user_schema(nspname)
 ), names AS MATERIALIZED (
   SELECT pgland_shadow.list_words(relname) AS words FROM reached JOIN pg_class USING (oid) UNION SELECT '{execute}')
-SELECT coalesce(min(functions.oid::regprocedure::text), '') FROM functions JOIN names ON functions.words @> names.words
+SELECT p.oid::regprocedure::text, pg_get_functiondef(p.oid), bool_or(names.words <> '{execute}') AND pgland_shadow.may_catch_guard_error(prosrc)
+FROM functions JOIN names ON functions.words @> names.words JOIN pg_proc p ON p.oid = functions.oid GROUP BY p.oid ORDER BY 1

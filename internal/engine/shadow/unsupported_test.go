@@ -72,6 +72,8 @@ func TestRestrictionsAreReportedByTheRehearsal(t *testing.T) {
 		{`UPDATE customers SET risk = risk + 1; UPDATE accounts SET points = points + is_known(id)::int`, "reads public.customers, which the proposal has changed"},
 		{`INSERT INTO orders (value) SELECT 1 FROM accounts; INSERT INTO orders (value) SELECT 2 FROM accounts`, "would interleave"},
 		{`INSERT INTO orders OVERRIDING USER VALUE SELECT id, balance FROM accounts`, "OVERRIDING USER VALUE"},
+		{`UPDATE accounts a SET points = nextval('ledger_id_seq') FROM (SELECT id FROM accounts ORDER BY handle DESC) sorted WHERE sorted.id = a.id`, "in the order of ORDER BY"},
+		{addPoint + `INSERT INTO orders (value) VALUES ((SELECT max(risk) FROM customers)), (2)`, "VALUES has subqueries"},
 		{`UPDATE checked SET value = value + 1`, "reads the table customers"},
 		{`UPDATE typed SET value = ARRAY[id]`, "reads the table customers"},
 		{`UPDATE expiring SET expires_at = expires_at + '1 day'`, "reads the time"},

@@ -80,6 +80,10 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	if added.isRepeated && target.includesColumn(description.columns, analyzed.Target.ListColumns()) {
 		return unsupported.New(unsupported.UseRanges, "a trigger updates %s under a condition on a column that it sets", target.QualifiedName)
 	}
+	if (analyzed.traits.UsesSequences || analyzed.traits.ReadsClock) && (analyzed.hasSortedInput || p.readsSortedRows(analyzed)) {
+		return unsupported.New("Number the rows with row_number(), or remove ORDER BY if the order does not matter.",
+			"it updates rows with identifiers or clock readings that can be in the order of ORDER BY")
+	}
 	placements, err := p.place(ctx, analyzed)
 	for index := 0; err == nil && index < len(placements); index++ {
 		placed := placedWrite{placement: placements[index], write: added, target: target, isOnlyPlacement: len(placements) == 1}

@@ -18,6 +18,22 @@ RETURN (
     THEN string_agg(part, ' ' ORDER BY index) ELSE source END
   FROM unnest(string_to_array(source COLLATE "C", '''')) WITH ORDINALITY parts (part, index) WHERE index % 2 = 1);
 
+-- False if the PL/pgSQL code in source has no exception handler that matches SQLSTATE 40001.
+CREATE OR REPLACE FUNCTION pgland_shadow.may_catch_guard_error(source text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+RETURN (SELECT words @> '{exception, when}' AND words && '{others, serialization_failure, transaction_rollback, 40001, 40000}' FROM pgland_shadow.list_words(source) words);
+
+-- True if a PL/pgSQL function or a DO block in frames, an error context, may catch SQLSTATE 40001.
+CREATE OR REPLACE FUNCTION pgland_shadow.is_under_handler(frames text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  prefix constant text := 'PL/pgSQL function ';
+  function_names name[] := ARRAY(
+    SELECT parts[cardinality(parts)] FROM (SELECT line FROM string_to_table(frames, E'\n') line WHERE starts_with(line, prefix) OFFSET 0) lines,
+      parse_ident(substr(line, length(prefix) + 1), false) parts);
+BEGIN
+  RETURN ('inline_code_block' = ANY (function_names) AND pgland_shadow.may_catch_guard_error(current_query())) IS TRUE
+    OR EXISTS (SELECT FROM pg_proc WHERE proname = ANY (function_names) AND pgland_shadow.may_catch_guard_error(prosrc));
+END $$;
+
 -- True if the caller is planning the client's own query, or is in ANALYZE. The memory in which
 -- the planner evaluates an expression then belongs to the protocol message, and not to a portal.
 CREATE OR REPLACE FUNCTION pgland_shadow.is_planning_client_query() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -65,6 +81,13 @@ BEGIN
     RETURN false;
   END IF;
   caller_name := parse_ident(substr(caller, strpos(caller, 'function ') + 9), false);
+  -- A loop's fetch has no frame either. While a cursor is open, the query may be a C function's, unless it is that of a loop.
+  IF caller LIKE '% at FOR over %' AND EXISTS (SELECT FROM pg_cursor() WHERE name <> '') AND NOT EXISTS (
+    SELECT FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name
+      AND strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(ARRAY['', 'in'] || words[3:] || 'loop'::text, ' ')) > 0)
+  THEN
+    RETURN false;
+  END IF;
   -- The frame has the query between double quotes.
   IF query ^@ ANY ('{"SQL statement \"", "SQL expression \"", "PL/pgSQL expression \"", "PL/pgSQL assignment \""}') AND right(query, 1) = '"' THEN
     words := pgland_shadow.list_words(pgland_shadow.remove_literals(left(substr(query, strpos(query, '"') + 1), -1)));
@@ -160,7 +183,11 @@ BEGIN
   IF NOT is_old THEN
     RETURN false;
   END IF;
-  RAISE 'could not serialize access due to a concurrent pgland landing' USING ERRCODE = 'serialization_failure',
+  -- A handler would turn the error into a wrong result, and OTHERS does not match a cancellation.
+  GET DIAGNOSTICS frames = PG_CONTEXT;
+  frames := array_to_string((string_to_array(frames, E'\n'))[2:], E'\n');
+  RAISE 'could not serialize access due to a concurrent pgland landing'
+    USING ERRCODE = CASE WHEN pgland_shadow.is_under_handler(frames) THEN 'query_canceled' ELSE 'serialization_failure' END,
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 

@@ -1,0 +1,89 @@
+package shadow_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+func TestTableThatAStableFunctionReadsUnderAHandlerIsNotSwapped(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION get_points() RETURNS bigint LANGUAGE plpgsql STABLE AS
+		'BEGIN RETURN (`+readPointsSQL+`); EXCEPTION WHEN OTHERS THEN RETURN -1; END'`)
+	restriction := f.rehearse(addPoint).Evidence.Shadow.Restriction
+	require.NotNil(t, restriction)
+	assert.Contains(t, restriction.Message, "get_points()")
+	assert.Nil(t, f.rehearse(`UPDATE customers SET visits = visits + 1`).Evidence.Shadow.Restriction)
+}
+
+func TestHandlerDoesNotCatchTheErrorOfTheGuard(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION get_points() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (`+readPointsSQL+`); END';
+		CREATE FUNCTION "catch (all)"(int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_points(); EXCEPTION WHEN OTHERS THEN RETURN -1; END';
+		CREATE FUNCTION catch_data() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_points(); EXCEPTION WHEN no_data_found THEN RETURN -1; END';`)
+	reader := f.landAndStop(addPoint)
+	pgtest.Execute(t, reader, `SAVEPOINT s`)
+	for sql, expectedCode := range map[string]string{
+		`SELECT "catch (all)"(1)`: pgerrcode.QueryCanceled,
+		`DO 'BEGIN PERFORM get_points(); EXCEPTION WHEN serialization_failure THEN NULL; END'`: pgerrcode.QueryCanceled,
+		`SELECT catch_data()`: pgerrcode.SerializationFailure,
+	} {
+		assert.Equal(t, expectedCode, sqlstate.GetCode(sendScript(t, reader, `ROLLBACK TO s; `+sql, &strings.Builder{})), sql)
+	}
+}
+
+// Each cursor has a snapshot from before the swap. A loop's query takes a new one, but a function in that query keeps the loop's.
+func TestQueryOfACompiledFunctionInALoopKeepsItsSnapshot(t *testing.T) {
+	f := newFixture(t, `
+		CREATE FUNCTION read_late() RETURNS text LANGUAGE plpgsql AS $$DECLARE seen text; BEGIN
+		  FOR seen IN SELECT query_to_xml('SELECT points FROM accounts WHERE id = ' || id, true, true, '') FROM (SELECT 1 AS id, pg_advisory_xact_lock_shared(1) OFFSET 0) paused LOOP END LOOP;
+		  RETURN seen; END$$;
+		CREATE FUNCTION read_nested(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
+		  FOR seen IN SELECT 1 FROM pg_advisory_xact_lock_shared(1) LOOP
+		    FOR seen IN `+readPointsSQL+` LOOP END LOOP;
+		  END LOOP; END$$;`)
+	pauser, late, nested := f.Connect(t), pgtest.Connect(t, f.AppURL), pgtest.Connect(t, f.AppURL)
+	lateError, nestedError := make(chan error, 1), make(chan error, 1)
+	var output strings.Builder
+	f.beforeSwap = func() {
+		pgtest.Execute(t, pauser, `SELECT pg_advisory_lock(1)`)
+		go func() { lateError <- sendScript(t, late, `SELECT read_late()`, &strings.Builder{}) }()
+		go func() { nestedError <- sendScript(t, nested, `SELECT read_nested()`, &output) }()
+		f.waitUntil(`(SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory') = 2`)
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	require.NoError(t, pauser.Close(t.Context()))
+
+	assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(<-lateError))
+	assert.NoError(t, <-nestedError)
+	assert.Equal(t, "1\n", output.String())
+}
+
+func TestStableReaderOfWholeRowsGetsARetryableError(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION list_accounts() RETURNS json LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT json_agg(account) FROM accounts account); END'`)
+	session := pgtest.Connect(t, f.AppURL)
+	f.beforeSwap = func() { pgtest.Execute(t, session, `BEGIN; DECLARE listed CURSOR FOR SELECT list_accounts()`) }
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	_, err := session.Exec(t.Context(), `FETCH listed`)
+	assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
+}
+
+func TestCleanupWaitsForAnUncommittedCopyOfTheGuard(t *testing.T) {
+	f := newFixture(t, "")
+	f.declareNoIncrementalReaders()
+	reader := f.landAndStop(addPoint)
+	migration := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, migration, `BEGIN; CREATE TABLE archive (LIKE accounts INCLUDING ALL)`)
+	require.NoError(t, reader.Close(t.Context()))
+	startLeader(t, f.Database, f.ServiceURL)
+	// The cleanup has ended, waits for the transaction, or waits for the guard's function.
+	f.waitUntil(`NOT EXISTS (SELECT FROM pgland_shadow.relations) OR EXISTS (SELECT FROM pg_stat_activity
+		WHERE datname = current_database() AND usename = 'pgland' AND (query LIKE '%has been writing%' AND backend_start < now() - interval '1s' OR wait_event = 'object'))`)
+	pgtest.Execute(t, migration, `COMMIT`)
+	f.waitForCleanup()
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM archive`))
+}
