@@ -43,16 +43,28 @@ func (p *Pool) getListedNodes() listedNodes {
 	return nodes
 }
 
+// discountUnlistedSenders lowers the FlushLSN of a name that other replicas share with listed nodes to a position that one of those nodes has.
+func (q Quorum) discountUnlistedSenders(synchronousNames []string, nodes listedNodes) {
+	for index, standby := range q.Standbys {
+		listedCount := nodes.streamingCounts[standby.Name]
+		if listedCount > 0 && listedCount < len(standby.SenderLSNs) && !slices.Contains(synchronousNames, standby.Name) {
+			slices.Sort(standby.SenderLSNs)
+			q.Standbys[index].FlushLSN = standby.SenderLSNs[listedCount-1]
+		}
+	}
+	slices.SortStableFunc(q.Standbys, func(left, right Standby) int { return cmp.Compare(right.FlushLSN, left.FlushLSN) })
+}
+
 // markUncountedStandbys sets IsUncounted for each standby that may be outside the cluster.
 //
-// A standby is a member if synchronousNames has it, or if only listed nodes have its name. If more nodes are listed than
+// A standby is a member if synchronousNames has it, or if it is a listed node. If more nodes are listed than
 // the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
 func (q Quorum) markUncountedStandbys(synchronousNames []string, nodes listedNodes) {
 	surplusCount := nodes.hostCount - q.ClusterSize
 	for index, standby := range q.Standbys {
 		switch {
 		case slices.Contains(synchronousNames, standby.Name):
-		case nodes.streamingCounts[standby.Name] < standby.SenderCount:
+		case nodes.streamingCounts[standby.Name] == 0:
 			q.Standbys[index].IsUncounted = true
 		case surplusCount > 0:
 			q.Standbys[index].IsUncounted = true
@@ -78,5 +90,5 @@ func (q Quorum) describeUncountedStandbys() string {
 		return ""
 	}
 	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it, " +
-		"or if it has a name of its own, answers at an address in database_url, and that lists no more nodes than the cluster has)"
+		"or if it answers at an address in database_url and that lists no more nodes than the cluster has)"
 }

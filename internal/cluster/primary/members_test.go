@@ -2,6 +2,7 @@ package primary_test
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,8 +98,14 @@ func TestOutsideReplicaWithAMembersNameDoesNotCount(t *testing.T) {
 	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 2 FROM pg_stat_replication WHERE application_name = 'node2' AND replay_lsn IS NOT NULL`)
 	pgtest.WaitUntilTrue(t, outside.Connect(t), `SELECT count(*) = 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'`)
 
-	_, err := connectToNodes(t, cluster, 2).CheckQuorum(t.Context())
-	assert.ErrorIs(t, err, primary.ErrNoQuorum)
-	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 3`)
-	waitForConfirmation(t, connectToNodes(t, cluster, 3))
+	setStandbyNames(t, cluster.Primary, connectToNodes(t, cluster, 2), "ANY 1 (*)")
+	pool := connectToNodes(t, cluster, 2)
+	waitForConfirmation(t, pool)
+
+	receiverID := pgtest.QueryValue[int](t, cluster.Standbys[0].Connect(t), `SELECT pid FROM pg_stat_wal_receiver`)
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(receiverID, syscall.SIGCONT) }()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	assert.Error(t, confirmOnce(ctx, pool))
 }

@@ -38,7 +38,7 @@ const replicationColumns = `
                      least(sender.flush_lsn, sender.sent_lsn) - '0/0' AS "FlushLSN",
                      sender.replay_lsn - '0/0' AS "ReplayLSN",
                      coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag",
-                     count(*) OVER (PARTITION BY lower(activity.application_name)) AS "SenderCount"
+                     array_agg(least(sender.flush_lsn, sender.sent_lsn) - '0/0') OVER (PARTITION BY lower(activity.application_name)) AS "SenderLSNs"
               FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
               WHERE activity.datid IS NULL
                 AND sender.flush_lsn IS NOT NULL AND sender.replay_lsn <= pg_current_wal_flush_lsn()
@@ -54,8 +54,8 @@ type Standby struct {
 	// FlushLag is the delay of the standby's last acknowledgement. It does not
 	// grow while the standby is silent.
 	FlushLag time.Duration
-	// SenderCount is the number of connections with this name. The positions are those of the most advanced.
-	SenderCount int
+	// SenderLSNs has the flush position of each connection with this name.
+	SenderLSNs []LSN
 	// IsUncounted means that the standby is not known to be one of the cluster's nodes, so it is no part of a majority.
 	IsUncounted bool
 }
@@ -131,6 +131,7 @@ func scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 		return name == anyStandby || isOwnConnection(name) || (name == primaryName && isPrimaryNameUnique)
 	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
+	quorum.discountUnlistedSenders(names, nodes)
 	quorum.markUncountedStandbys(names, nodes)
 	members := quorum.listMembers()
 	switch requiredCount := quorum.ClusterSize / 2; {
