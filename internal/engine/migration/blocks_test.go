@@ -95,6 +95,7 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		  ALTER TABLE accounts ADD CONSTRAINT accounts_level_id_fkey FOREIGN KEY (level_id) REFERENCES ranks; COMMIT;`, 2},
 		{`CREATE TABLE schema_migrations (version text); BEGIN; ALTER TABLE accounts ALTER level_id DROP NOT NULL; ALTER TABLE accounts RENAME note TO remark;
 		  INSERT INTO schema_migrations VALUES ('1'); COMMIT;`, 2},
+		{`ALTER TABLE accounts ALTER balance DROP NOT NULL, ALTER balance SET DEFAULT 0, ALTER kind SET NOT NULL;`, 1},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)

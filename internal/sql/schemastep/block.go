@@ -333,8 +333,11 @@ func canDelayRemovals(core, later []Step) bool {
 // Code rather depends on a unique index, for ON CONFLICT.
 func (s Step) canDependOn(earlier Step) bool {
 	isIndex := len(s.Builds) > 0 && s.Builds[0].Kind == BuildIndex
-	return s.effect.kind == effectRule && (earlier.effect.kind == effectDefault || earlier.effect.kind == effectBehavior && (!isIndex || earlier.effect.isRename)) &&
-		(earlier.Commit.Table == "" || earlier.sharesTable(s))
+	hasCode := earlier.effect.kind == effectBehavior && (!isIndex || earlier.effect.isRename)
+	hasDefault := slices.ContainsFunc(earlier.effect.defaults, func(change defaultChange) bool {
+		return !change.isDrop && slices.Contains(s.effect.usedNames, change.column.name)
+	})
+	return s.effect.kind == effectRule && (hasCode || hasDefault) && (earlier.Commit.Table == "" || earlier.sharesTable(s))
 }
 
 // usesObjectOf reports whether s names an object that other creates. A foreign key also uses a key of its referenced table.
