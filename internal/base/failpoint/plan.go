@@ -29,6 +29,8 @@ type ForcedPlan struct {
 	BatchRowCount int `json:"batch_row_count"`
 	// PrefersBarrier replaces the measurement of slow commits.
 	PrefersBarrier bool `json:"prefers_barrier"`
+	// MaxProbeRows, unless it is 0, limits the rows of each probe for the early steps of a landing.
+	MaxProbeRows int `json:"max_probe_rows"`
 }
 
 // DrawBoolean makes a decision that measurements would otherwise make, such as

@@ -79,6 +79,9 @@ func (a *attempt) watchEarlyReads(ctx context.Context) (err error) {
 	early.isEarly = a.selectOrigins(isEarly)
 	early.analysis, err = rehearsal.Analyze(ctx, connection, a.buildEarlyProgram(), func(analysis *analyzer.Analysis) {
 		analysis.IsLivePart = early.isEarly
+		if a.forcedPlan != nil {
+			analysis.Limits.MaxProbeRows = cmp.Or(a.forcedPlan.MaxProbeRows, analysis.Limits.MaxProbeRows)
+		}
 		analysis.SkipsOwnReads = a.selectOrigins(validatesOwnReads)
 	})
 	if err != nil {

@@ -26,6 +26,8 @@ const (
 	pausedLockTimeout = 3 * time.Millisecond
 	// maxOpenDuration is how long an open transaction waits for the landing's next failpoint.
 	maxOpenDuration = 40 * time.Millisecond
+	// lockHoldDuration lets a landing that ignores the locks of a transaction with HoldsLocks commit first.
+	lockHoldDuration = 2 * time.Second
 )
 
 // controller is the server's failpoint controller.
@@ -67,6 +69,8 @@ type interleaving struct {
 	pending  []grammartest.Transaction
 	// open has run its statements, and is not yet committed.
 	open *transactionRecord
+	// openUntil is the time before which only the end of the landing commits open.
+	openUntil time.Time
 	// hidesCommit keeps the last commit before a fence invisible until commitOpen. hiddenCommit is closed when it has returned.
 	hidesCommit  bool
 	hiddenCommit chan struct{}
@@ -89,7 +93,10 @@ type interleaving struct {
 // runUntilEnd serves the landing's failpoints.
 func (i *interleaving) runUntilEnd() {
 	defer close(i.resumed)
-	defer i.commitOpen()
+	defer func() {
+		i.openUntil = time.Time{}
+		i.commitOpen()
+	}()
 	defer i.gateHolder.Wait()
 	for {
 		select {
@@ -172,6 +179,9 @@ func (i *interleaving) runPending(pointName string, isDue func(grammartest.Trans
 		}
 		i.open = i.database.beginTransaction(transaction, fmt.Sprintf("transaction %d of %s", len(i.records)+1, i.caseName), lockTimeout)
 		i.open.failpoint = pointName
+		if transaction.HoldsLocks {
+			i.openUntil = time.Now().Add(lockHoldDuration)
+		}
 		if i.hidesCommit && pointName == beforeFencePoint && !transaction.IsMaintenance {
 			i.startHiddenCommit()
 		} else if !transaction.StaysOpen {
@@ -183,7 +193,7 @@ func (i *interleaving) runPending(pointName string, isDue func(grammartest.Trans
 
 func (i *interleaving) commitOpen() {
 	record := i.open
-	if record == nil {
+	if record == nil || time.Now().Before(i.openUntil) {
 		return
 	}
 	i.open = nil

@@ -129,7 +129,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	defer cancel()
 	s.controller.plan.Store(&failpoint.ForcedPlan{
 		Strategy: string(strategy), Seed: current.PlanSeed + uint64(slices.Index(allStrategies, strategy)),
-		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))], PrefersBarrier: s.usesBarrier,
+		BatchRowCount: batchRowCounts[current.PlanSeed%uint64(len(batchRowCounts))], PrefersBarrier: s.usesBarrier, MaxProbeRows: current.MaxProbeRows,
 	})
 	schedule := &interleaving{
 		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), retryCause: current.RetryCause,

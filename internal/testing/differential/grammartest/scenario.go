@@ -83,6 +83,14 @@ type Case struct {
 	PublishedTable string
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
+	// SlowSteps says, by the index of each step that PlanSeed should make slow, whether it should use a view.
+	SlowSteps map[int]bool
+	// FastSteps has the indexes of the statements that PlanSeed should not make slow.
+	FastSteps []int
+	// KeepsViews means that PlanSeed should make the landing use the views that the rehearsal has scanned.
+	KeepsViews bool
+	// MaxProbeRows, unless it is 0, replaces the limit of the landing's probes.
+	MaxProbeRows int
 }
 
 // RetryCause is a way in which a customer ends a try.
@@ -144,6 +152,8 @@ type Transaction struct {
 	IsSuperuser bool
 	// StaysOpen delays the commit until the landing has continued.
 	StaysOpen bool
+	// HoldsLocks delays the commit across failpoints, because the proposal must wait for one of its locks. Its case has no other transaction.
+	HoldsLocks bool
 	// IsMaintenance means that Statements are queries, which return commands that run outside a transaction.
 	IsMaintenance bool
 	// HeldTable, if set, is a list of tables that another session holds meanwhile, which interrupts those commands.
