@@ -185,3 +185,16 @@ func TestUpdateBesideAnUnchangedToastValueConflictsAfterAFailedProbe(t *testing.
 		}
 	}
 }
+
+// The change feed qualifies the name in a regclass, and the session that probes does not.
+func TestUpdateOfARowWhoseKeyTextDependsOnTheSearchPathConflicts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE totals (total int); CREATE TABLE limits (target regclass PRIMARY KEY, amount int); INSERT INTO limits VALUES ('totals', 5)`)
+	_, conflicts, err := f.sealLive(t, `INSERT INTO totals SELECT sum(amount) FROM limits WHERE amount > 0`, 5, func(moment int) {
+		if moment == beforeSeal {
+			f.commit(t, `UPDATE limits SET amount = 0`)
+		}
+	})
+	require.NoError(t, err)
+	assert.NotEmpty(t, conflicts)
+}

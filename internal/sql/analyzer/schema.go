@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -378,11 +379,20 @@ func describeTable(tables *catalog.Catalog, oid uint32) footprint.Table {
 		if index == 0 {
 			description.Identity = identity
 		}
-		if !slices.Equal(identity, description.Identity) || leaf.HasFullIdentity {
+		if !slices.Equal(identity, description.Identity) || leaf.HasFullIdentity || mayPrintUnlikeFeed(leaf, identity) {
 			description.Identity = nil
 		}
 	}
 	return description
+}
+
+// mayPrintUnlikeFeed reports whether the text of one of the named columns can depend on search_path or lc_monetary,
+// which a probe does not share with the change feed. The elements of a container can have any type.
+func mayPrintUnlikeFeed(table *catalog.Table, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		output := table.Columns[table.FindColumn(name)].OutputFunction
+		return strings.HasPrefix(output, "reg") || slices.Contains([]string{"cash_out", "array_out", "record_out"}, output)
+	})
 }
 
 // hasInheritanceChildren is true for a parent in plain inheritance, whose
