@@ -8,6 +8,8 @@
 | It was refused for a balance that was sufficient by its time. | A refusal from staging was final. | Such a landing is not refused. It starts again when the hold has ended. | `TestRefusalDuringAHoldIsNotFinal` |
 | `updated_at = now()` was refused with `overwrite`. | The staged `now()` is ahead of the clock. | The execution's `now()` always counts as the current time. | `TestStagedTimeOfAHoldIsTheCurrentTime` |
 
+A second tester found that a repeated rehearsal during the hold was still refused for good. Every refusal of a worker is now deferred in one place (`TestRefusedRehearsalDuringAHoldIsNotFinal`).
+
 Deferring only the refusals that are stored before the hold's end was rejected, because a later one can still come from an earlier snapshot.
 
 **Cost.** A true refusal of such a landing comes after its hold, and after a second staging. Not measured.

@@ -137,17 +137,10 @@ func (j *landingJob) saveProgress(ctx context.Context, update store.Update) erro
 	if j.first != nil {
 		offerSeries(update.Refusal, j.first.report.Plan)
 	}
-	if update.Refusal == nil {
-		return j.Store.Update(ctx, j.Lease, update)
+	if update.Refusal != nil {
+		return j.saveOutcome(ctx, j.Lease, update)
 	}
-	// The refusal of a landing that began during its hold can come from data of that time.
-	if j.HasStartedEarly {
-		isDeferred, err := j.Store.DeferEarlyLanding(ctx, j.Lease, j.Config.RehearsedTimeout.Duration())
-		if err != nil || isDeferred {
-			return err
-		}
-	}
-	return j.saveOutcome(ctx, j.Lease, update)
+	return j.Store.Update(ctx, j.Lease, update)
 }
 
 func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspaces) error {

@@ -141,11 +141,25 @@ func (s *Scheduler) saveOutcome(ctx context.Context, lease store.Lease, update s
 	return err
 }
 
+// updateOrDefer discards the refusal of a landing that began during its hold, because it can come from data of that time.
+func (s *rehearser) updateOrDefer(ctx context.Context, lease store.Lease, update store.Update) (isDeferred bool, err error) {
+	if update.Refusal != nil {
+		isDeferred, err = s.Store.DeferEarlyLanding(ctx, lease, s.Config.RehearsedTimeout.Duration())
+	}
+	if err != nil || isDeferred {
+		return isDeferred, err
+	}
+	return false, s.Store.Update(ctx, lease, update)
+}
+
 // saveUpdate applies update, which holds finished work, so it is retried for as long as the lease lasts.
 func (s *rehearser) saveUpdate(ctx context.Context, lease store.Lease, update store.Update) error {
 	deadline := time.Now().Add(maxOutageDuration)
 	for failureCount := 0; ; failureCount++ {
-		err := s.Store.Update(ctx, lease, update)
+		isDeferred, err := s.updateOrDefer(ctx, lease, update)
+		if isDeferred {
+			return err
+		}
 		if err == nil {
 			break
 		}

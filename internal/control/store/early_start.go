@@ -16,7 +16,7 @@ func (s *Store) DeferEarlyLanding(ctx context.Context, lease Lease, rehearsedTim
 		WITH deferred AS (
 		  UPDATE pgland.proposals SET state = 'rehearsed', strategy = 'optimistic', staged_for = NULL, progress = '', lease_owner = NULL,
 		    lease_token = lease_token + 1, deadline = now() + $3, policy_version = 0, version = version + 1
-		  WHERE id = $1 AND lease_token = $2 AND state IN ('sealing', 'landing') AND staged_for IS NOT NULL RETURNING 1)
+		  WHERE id = $1 AND lease_token = $2 AND state IN ('rehearsing', 'sealing', 'landing') AND staged_for IS NOT NULL RETURNING 1)
 		SELECT EXISTS (TABLE deferred)`, lease.ProposalID, lease.Token, rehearsedTimeout).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&isDeferred) })
 	err = s.sendWrite(ctx, s.pool, batch, lease.ProposalID)

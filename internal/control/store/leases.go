@@ -49,8 +49,6 @@ type Job struct {
 	OldestRunningXID string
 	// InterruptedRehearsalStart is when the announced rehearsal of the previous lease began, or nil if none was interrupted.
 	InterruptedRehearsalStart *time.Time
-	// HasStartedEarly is true if the landing began during a hold.
-	HasStartedEarly bool
 }
 
 const returnJobs = `
@@ -59,7 +57,7 @@ const returnJobs = `
 	  coalesce(series_id, ''), encrypted_range,
 	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
 	  (SELECT previous.rehearsal_started_at FROM pgland.proposals previous WHERE previous.id = proposals.id AND previous.state = 'rehearsing'),
-	  staged_for IS NOT NULL, source_hash, crash_count`
+	  source_hash, crash_count`
 
 // A proposal can crash its server, as by using all memory, and the others that run there share its
 // count. From suspectCrashCount on they therefore run one at a time, and at maxCrashCount one is refused.
