@@ -82,6 +82,9 @@ linters:
         path: _test\.go
       - linters: [forbidigo]
         path: internal/sql/syntax/parserprocess/
+      # The checker shares no code with what it checks.
+      - linters: [forbidigo]
+        path: internal/testing/checker/
 
 issues:
   max-issues-per-linter: 0

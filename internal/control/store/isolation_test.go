@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestSuspectThatCannotRunKeepsNoOtherFromRunning(t *testing.T) {
 			require.NoError(t, err)
 			landings, err := proposals.ClaimLandings(t.Context(), "server", nil, 2)
 			require.NoError(t, err)
-			jobs := append(rehearsals, landings...)
+			jobs := slices.Concat(rehearsals, landings)
 			require.Len(t, jobs, 1)
 			require.Equal(t, "-- newer", jobs[0].Source)
 		})
