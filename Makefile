@@ -16,7 +16,7 @@ GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 NFPM_VERSION := v2.48.0
 NFPM := .tools/nfpm-$(NFPM_VERSION)/nfpm
 
-.PHONY: build archive dist test differential faults demo lint format prerequisites clean
+.PHONY: build archive dist test differential faults open-bugs demo lint format prerequisites clean
 
 build: prerequisites
 	go build -o bin/ ./cmd/pgland ./cmd/pgland-bench
@@ -44,6 +44,10 @@ faults: build
 	@scripts/install-packages.sh patroni etcd
 	go build -tags failpoints -o bin/pgland-failpoints ./cmd/pgland
 	bin/pgland-bench faults $(FAULT_FLAGS)
+
+# The scripts of the open bugs. Each must still fail.
+open-bugs: build
+	go test -count 1 -v -timeout 2h -parallel $(TEST_CLUSTER_CONCURRENCY) ./test/openbugs -executable "$$PWD/bin/pgland" $(TEST_FLAGS)
 
 demo: build
 	@scripts/demo.sh
