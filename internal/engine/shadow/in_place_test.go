@@ -107,12 +107,7 @@ func TestPublishedTableGetsNoRowThatIsWithdrawn(t *testing.T) {
 func TestPublishedRowsThatKeepChangingAreDeclined(t *testing.T) {
 	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (item_id int, value int); CREATE PUBLICATION warehouse FOR TABLE entries;`})
 	current := f.stage(f.submit(incrementSQL + `INSERT INTO entries SELECT id, value FROM items WHERE id <= 600`))
-	var changeSource func()
-	changeSource = func() {
-		f.write(`UPDATE items SET value = value + 1 WHERE id = 1`)
-		f.beforeSwap = changeSource
-	}
-	f.beforeSwap = changeSource
+	f.writeBeforeEachSwap(`UPDATE items SET value = value + 1 WHERE id = 1`)
 	_, err := f.finish(current)
 	var refusal *model.Refusal
 	require.ErrorAs(t, err, &refusal)
@@ -128,4 +123,22 @@ func TestOutdatedInsertIsWithdrawnFromAnAppendOnlyTable(t *testing.T) {
 	_, err := current.Attempt(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, "{71,3}", f.queryText(`SELECT array_agg(value ORDER BY item_id) FROM entries`))
+}
+
+func TestUnchangedRowOfAPublishedTableKeepsItsIdentifierBesideAnAuditTrigger(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (id bigserial PRIMARY KEY, item_id int); CREATE PUBLICATION warehouse FOR TABLE entries;
+		CREATE TABLE history (id bigserial PRIMARY KEY, value int); SELECT setval('history_id_seq', 1000000);
+		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO history (value) VALUES (NEW.value); RETURN NULL; END$$;
+		CREATE TRIGGER audit AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION audit();`})
+	current := f.stage(f.submit(incrementSQL + `INSERT INTO entries (item_id) SELECT id FROM items WHERE id <= 600`))
+	f.writeBeforeEachSwap(`UPDATE items SET value = value + 1 WHERE id = 1`)
+	f.requireLanded(current)
+	assert.Equal(t, "600", f.queryText(`SELECT count(DISTINCT item_id) FROM entries`))
+}
+
+func (f *fixture) writeBeforeEachSwap(sql string) {
+	f.beforeSwap = func() {
+		f.write(sql)
+		f.writeBeforeEachSwap(sql)
+	}
 }

@@ -17,7 +17,7 @@ func (p *plan) canKeepDefaults(f *fragment) bool {
 	hasOnlyDefaults := len(t.generatedColumns) > 0 && !slices.ContainsFunc(t.generatedColumns, func(name string) bool { return !t.isAlwaysGenerated(name) })
 	// The last statement's guards and the queries have the last two positions.
 	isLastWrite := f.firstPosition == p.getPosition()-2
-	mayReturnRows := slices.ContainsFunc(f.owner.fragments, func(other *fragment) bool { return other != f && len(other.table.generatedColumns) > 0 })
+	mayReturnRows := slices.ContainsFunc(f.owner.fragments, func(other *fragment) bool { return other.table.isLocal && len(other.table.generatedColumns) > 0 })
 	return hasOnlyDefaults && isLastWrite && !mayReturnRows && !f.hasTriggerRows && len(f.triggers) == 0
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/shadow/routine"
 )
 
 const (
@@ -55,18 +56,18 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 	return nil
 }
 
-// checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code that could format them reads them.
+// checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code may format them.
 func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
 	var rowCount int64
-	// Any such column can have got its values from the sequence.
-	isRead := slices.ContainsFunc(j.tables, func(t *table) bool {
+	// A statement can have computed any such column from the sequence's values.
+	isRead := j.stepTraits.LimitsWidth && slices.ContainsFunc(j.tables, func(t *table) bool {
 		return slices.ContainsFunc(t.generatedColumns, func(name string) bool { return !slices.Contains(t.generatedDefaults, name) })
 	})
 	for _, t := range j.tables {
 		for name, column := range t.facts.Columns {
 			if column.SequenceOID == sequenceOID && len(t.fragments) > 0 {
 				rowCount += j.expected.getWrites(t.Table).Inserted
-				isRead = isRead || t.isReadOnInsert(name)
+				isRead = isRead || t.mayFormatOnInsert(name)
 			}
 		}
 	}
@@ -79,21 +80,23 @@ func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
 		  > pg_catalog.length((coalesce(pg_catalog.pg_sequence_last_value($1::oid), seqmin) + $3::numeric * seqincrement)::text)
 		FROM pg_catalog.pg_sequence WHERE seqrelid = $2::text::regclass`, sequenceOID, getObjectName("range", j.id, sequenceOID), rowCount).Scan(&sequenceName, &hasMoreDigits)
 	if err == nil && hasMoreDigits {
-		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression or a trigger reads those", sequenceName)
+		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression or a trigger may format those", sequenceName)
 		refusal.Hint = "Put the INSERT before every UPDATE and DELETE."
 		return refusal
 	}
 	return err
 }
 
-// isReadOnInsert is true if a generated column or a trigger of t can read the column name of an inserted row.
-func (t *table) isReadOnInsert(name string) bool {
+// mayFormatOnInsert is true if a generated column of t reads the column name, or an insert trigger of t can truncate a value.
+func (t *table) mayFormatOnInsert(name string) bool {
 	for _, column := range t.facts.Columns {
 		if column.Generation != "" && slices.Contains(column.Inputs, name) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(t.fragments, func(added *fragment) bool { return len(added.triggers) > 0 })
+	return slices.ContainsFunc(t.fragments, func(added *fragment) bool {
+		return slices.ContainsFunc(added.triggers, func(trigger *routine.Trigger) bool { return trigger.LimitsWidth })
+	})
 }
 
 // waitForSequenceUse returns once each ranged sequence has advanced, or after maxSequenceWait.

@@ -86,6 +86,9 @@ func TestRangeThatAddsADigitIsDeclinedIfCodeReadsItsValues(t *testing.T) {
 		"trigger": {`ALTER TABLE invoices ADD number text;
 			CREATE FUNCTION set_number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.number := lpad(NEW.id::text, 5, '0'); RETURN NEW; END$$;
 			CREATE TRIGGER set_number BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION set_number();`, "200000", true},
+		"trigger without a format": {`ALTER TABLE invoices ADD written_at timestamptz, ADD previous_id int;
+			CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.written_at := now(); NEW.previous_id := NEW.id - 1; RETURN NEW; END$$;
+			CREATE TRIGGER set_time BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION set_time();`, "200000", false},
 		"same digits": {`ALTER TABLE invoices ADD number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED;`, "90000", false},
 		"no reader":   {"", "200000", false},
 	} {

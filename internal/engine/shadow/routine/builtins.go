@@ -16,6 +16,7 @@ var (
 		"gen_salt", "pgp_pub_encrypt", "pgp_pub_encrypt_bytea", "pgp_sym_encrypt", "pgp_sym_encrypt_bytea",
 	}
 	clockFunctions = []string{"now", "transaction_timestamp"}
+	widthFunctions = []string{"left", "lpad", "right", "rpad", "substr", "substring", "to_char"}
 	// stableFunctions depend only on their arguments and on the session's settings.
 	// Every other built-in function must be immutable, or implement an operator or a cast.
 	stableFunctions = strings.Fields(`
@@ -52,7 +53,7 @@ func getCompiledTraits(called *function) (Traits, bool) {
 	case called.IsBuiltIn && slices.Contains(clockFunctions, called.Name):
 		return Traits{UsesTime: true}, true
 	}
-	return Traits{}, called.Volatility == "i" || (called.IsBuiltIn && slices.Contains(stableFunctions, called.Name))
+	return Traits{LimitsWidth: slices.Contains(widthFunctions, called.Name)}, called.Volatility == "i" || (called.IsBuiltIn && slices.Contains(stableFunctions, called.Name))
 }
 
 // isClockLiteral is true for text such as 'now' and 'tomorrow 10:00 UTC'.

@@ -43,6 +43,8 @@ type Traits struct {
 	ReadsClock bool
 	// UsesSequences is true for nextval, which also changes the session's state.
 	UsesSequences bool
+	// LimitsWidth is true for a function that can truncate the text of a number.
+	LimitsWidth bool
 	// ReadsUser is true for CURRENT_USER and its equivalents.
 	ReadsUser bool
 	// TableNames has the names, without their schemas, of the tables that functions read.
@@ -68,6 +70,7 @@ func (t *Traits) Add(other Traits) {
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
 	t.ReadsClock = t.ReadsClock || other.ReadsClock
 	t.UsesSequences = t.UsesSequences || other.UsesSequences
+	t.LimitsWidth = t.LimitsWidth || other.LimitsWidth
 	t.ReadsUser = t.ReadsUser || other.ReadsUser
 	t.HasImmutableReader = t.HasImmutableReader || other.HasImmutableReader
 	t.TableNames = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.TableNames, other.TableNames))))
