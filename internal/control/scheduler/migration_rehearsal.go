@@ -68,6 +68,7 @@ func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequ
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
 		if isRefusal && index > 0 { // The report has the rows of the earlier data changes.
 			r.update.Refusal = refusal
+			r.parts = append(r.parts, model.MigrationPart{Line: refusal.Line, Description: "the part that failed", IsRefused: true})
 		} else if err != nil {
 			return store.Update{}, err
 		}
@@ -104,7 +105,7 @@ func (r *migrationRehearsal) rehearseSection(ctx context.Context, sections []pro
 	update.Refusal = cmp.Or(update.Refusal, r.schema.CheckOverwrites(evidence.Baseline.ListRisks()))
 	isFirst := !slices.Contains(r.evidence.Parts, nil)
 	r.evidence.Parts = append(r.evidence.Parts, nil)
-	r.parts = append(r.parts, model.MigrationPart{Line: section.ChangeLine, Description: "the data change", IsChange: true})
+	r.parts = append(r.parts, model.MigrationPart{Line: section.ChangeLine, Description: "the data change", IsChange: true, IsRefused: update.Refusal != nil})
 	if r.evidence.Changes != nil {
 		r.evidence.Changes[len(r.parts)] = rehearsedChange{Result: update.Rehearsal.Report.Result, Baseline: evidence.Baseline}
 		evidence.Baseline = nil
@@ -112,11 +113,12 @@ func (r *migrationRehearsal) rehearseSection(ctx context.Context, sections []pro
 	if isFirst {
 		r.update = update
 		r.evidence.Evidence = evidence
-	} else {
-		r.update.Refusal = update.Refusal
-		mergeRehearsal(r.update.Rehearsal, update.Rehearsal)
+		return nil
 	}
-	return nil
+	r.update.Refusal = update.Refusal
+	err = r.appendRowLog(ctx, r.update.Rehearsal, update.Rehearsal)
+	mergeRehearsal(r.update.Rehearsal, update.Rehearsal)
+	return err
 }
 
 // mergeRehearsal adds the rehearsal of a later data change to total. It modifies no slice of total.
@@ -136,8 +138,6 @@ func mergeRehearsal(total, later *store.Rehearsal) {
 	}
 	result.Objects = slices.Concat(result.Objects, later.Report.Result.Objects)
 	result.DurationMilliseconds += later.Report.Result.DurationMilliseconds
-	result.HasAllRows = false
-	total.RowLog = nil
 	total.Report.ReadTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(total.Report.ReadTables, later.Report.ReadTables))))
 	total.Report.OverwriteRisks = slices.Concat(total.Report.OverwriteRisks, later.Report.OverwriteRisks)
 	if total.Report.Plan == nil || total.Report.Plan.Risk == nil && later.Report.Plan != nil && later.Report.Plan.Chance < total.Report.Plan.Chance {

@@ -53,6 +53,7 @@ type Rehearser struct {
 }
 
 // Apply plans and commits statements, and verifies their steps. An error is a *model.Refusal if a statement caused it.
+// steps then has those of the earlier statements.
 func (r *Rehearser) Apply(ctx context.Context, statements []schemastep.Statement) (steps []schemastep.Step, err error) {
 	if len(statements) == 0 {
 		return nil, nil
@@ -71,12 +72,11 @@ func (r *Rehearser) Apply(ctx context.Context, statements []schemastep.Statement
 		var planned []schemastep.Step
 		planned, err = r.applyGroup(ctx, current, group)
 		err = translateError(err, group[0].Line, "the schema statement")
-		steps = append(steps, planned...)
+		if err == nil {
+			steps = append(steps, planned...)
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return steps, nil
+	return steps, err
 }
 
 func newBranchBuilder(current *session) builder {

@@ -34,7 +34,7 @@ ALTER TABLE accounts ADD CONSTRAINT covered CHECK (balance >= 0);`})
 func TestPageShowsWhatAMigrationWritesAndWhereItStopped(t *testing.T) {
 	f := newOperatorFixture(t)
 	f.executeSQL(`ALTER TABLE accounts OWNER TO app; INSERT INTO accounts SELECT id, 'holder ' || id, NULL, 5 FROM generate_series(4, 30) id`)
-	f.runStep("the summary of two data changes", func() {
+	f.runStep("the rows of two data changes", func() {
 		migration := f.rehearse(f.agent, client.Submission{Source: `-- pgland:migration
 UPDATE accounts SET balance = 7 WHERE id < 20;
 ALTER TABLE accounts ADD note text;
@@ -42,6 +42,16 @@ DELETE FROM accounts WHERE id > 27;`})
 		f.openPage("/proposals/" + migration.ID)
 		f.waitForText("3 deleted", "Strategy\nmigration")
 		f.waitForAbsence("other object")
+		f.clickElement("#all-rows")
+		f.waitForText("holder 28", "holder 30", "holder 19", "no such column")
+	})
+	f.runStep("a part that fails in the rehearsal", func() {
+		migration := f.rehearse(f.agent, client.Submission{Source: `-- pgland:migration
+ALTER TABLE accounts ADD code text;
+UPDATE accounts SET code = 'a';
+CREATE UNIQUE INDEX ON accounts (code);`})
+		f.openPage("/proposals/" + migration.ID)
+		f.waitForText("the rehearsal stopped at part 3", "3\trefused in the rehearsal\t4")
 	})
 	stopped := f.rehearse(f.agent, client.Submission{Land: true, Source: `-- pgland:migration
 ALTER TABLE accounts ADD nickname text;
