@@ -76,7 +76,7 @@ func TestOnlyOneOfConcurrentUndosLands(t *testing.T) {
 	require.ErrorContains(t, err, "proposal "+unlinked.ID+", a generated file of an earlier release, may have undone it")
 }
 
-func TestUndoNeedsNoEditBesideTimesCountersAndADeclaredAuditTable(t *testing.T) {
+func TestUndoNeedsNoEditBesideTimesOfBothTriggersCountersAndADeclaredAuditTable(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	h.execute(`

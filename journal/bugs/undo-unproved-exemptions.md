@@ -8,21 +8,25 @@ An independent model tester found seven cases. Listing every exemption of the ge
 
 | Exemption | Now |
 | --- | --- |
-| Any time that the undo set to its clock | Only if the landing's trigger did so in that row and column, or a probe shows a modification time |
-| A time of the landing that the undo kept | Only for a modification time in a row that the undo does not write |
-| The proposal's own `now()` | Only for a modification time |
+| Any time that the undo set to its clock | Only if the landing's trigger did so in that row and column, or it is a modification time |
+| A time of the landing that the undo kept | Only for a modification time, or if an update that changed nothing set it |
+| The proposal's own `now()` | Only for a modification time, or if a trigger replaces the time that the undo assigns |
 | A whole time column of a keyless table, if one row had the clock | Only for a modification time, or if every row has a new time from both |
 | Times of a row whose reference is restored | Only modification times |
 | Numbers with equal differences, with `NULL` as 0 and floats rounded | Finite numbers with all their digits |
 | One `SET` list for all rows | One statement for each set of columns, if the table has an `UPDATE OF` trigger. Nothing else can observe the difference. |
-| All writes to a declared audit table | Both must write it, and its numbers must cancel or repeat |
+| All writes to a declared audit table | Both must write it, its earlier rows stay, and its numbers must cancel or repeat |
 | A row that a trigger inserted and left with zeros | Kept: an upserted counter needs it |
 | Sums of a keyless table's trigger-written numbers | Kept, among rows that are equal in every other column |
 
-The probe is an update of one row that is rolled back. A reinserted row cannot show whether a trigger sets its time always or keeps the inserted one, because both give `now()`.
+A modification time is one whose unconditional trigger ends with `NEW.column := now(); RETURN NEW;`, or one that a rolled-back update of that very row sets. The first is a test of syntax, because no value can show it: after an insert has set `now()`, a trigger that sets it again and one that keeps it give the same row. The check verifies the trigger's hash.
 
-Failed attempt: accepting a date that the probe had shown in another row. A conditional trigger set it there, and not in the undone row. A value must now also change in the undo.
+Failed attempts, which a second tester broke:
 
-**Cost.** These need `pgland:accept` now: a time that only the landing's trigger sets, such as `last_comment_at`; a date that a trigger sets, on the day of the landing; a float counter whose sums are rounded; a counter that began as `NULL`; an audit table that the role cannot read, or with other numbers, such as a transaction ID. The probe's time was not measured.
+- Probing one arbitrary row for the whole table. A row with `NULL` or a draft exempted every `created_at`, the probe waited for an unrelated lock, and it failed without another row.
+- Comparing an audit table's numbers as sets, outside unique indexes. Three credits of 100 equalled one.
+- One correction for each column beside an `UPDATE OF` trigger. That violated a check of two counters. There is now one for each combination of listed columns.
+
+**Cost.** These need `pgland:accept` now: a time that only the landing's trigger sets, such as `last_comment_at`; a float counter whose sums are rounded; a counter that began as `NULL`; a conditional trigger's date on the day of the landing, or its time in a row that it also sets on insert; an audit table that the role cannot read, or with other numbers, such as an old and a new amount. A probe updates each of its rows up to twice more, which was not timed.
 
 **Test.** `times_test.go` and `numbers_test.go` in `internal/generate/undo`.

@@ -66,8 +66,8 @@ func (s *Schema) hasSameColumns(stored *rowlog.Table) bool {
 	return true
 }
 
-// buildAuditQueries finds a table that the undo does not write, and the numbers outside keys that do not cancel. For each value of the
-// foreign keys, the numbers of the landing and the undo must sum to zero, as amounts do, or be the same set, as copies of a key are.
+// buildAuditQueries finds a table that the undo does not write, the rows that it replaces, and the numbers that do not cancel. For each value of the
+// foreign keys, the numbers of the landing and the undo must sum to zero, as amounts do, or be the same multiset, as copies of a key are.
 func (f *fileWriter) buildAuditQueries(schema *Schema, t auditTable) []string {
 	changes, problem := schema.listAuditChanges(t)
 	if problem != "" {
@@ -77,15 +77,21 @@ func (f *fileWriter) buildAuditQueries(schema *Schema, t auditTable) []string {
 	queries := []string{fmt.Sprintf("%s\nWHERE NOT EXISTS (SELECT FROM %s t) AND NOT EXISTS (SELECT FROM %s t)",
 		t.formatFailingRow("NULL", "NULL", "'has rows from the landing''s triggers, and none from the undo''s'"), oldImages, newImages)}
 	columns := filterColumns(t.listUngeneratedColumns(), func(column string) bool { return slices.Contains(t.writes[0].Table.Columns, column) })
+	// A cascade may delete the landing's rows.
+	replacedRows := "SELECT " + t.formatRowText(columns, "t.{column}") + " FROM " + oldImages + " t"
+	if slices.ContainsFunc(t.foreignKeys, (*foreignKey).hasDeleteAction) {
+		created := f.writeLandingSets(t.table, columns, changes)[1]
+		replacedRows += " EXCEPT ALL SELECT " + t.formatRowText(columns, created.valueFormat) + " FROM " + created.source
+	}
+	queries = append(queries, fmt.Sprintf("%s FROM (%s) replaced (content)", t.formatFailingRow("content", "NULL", "'is changed or deleted by the undo'"), replacedRows))
 	references := filterColumns(columns, t.isReference)
 	numbers := filterColumns(columns, func(column string) bool {
-		return t.isNumber(column) && !t.isConstrained(column) && !t.isIdentityColumn(column)
+		return t.isNumber(column) && !t.isReference(column) && !slices.Contains(t.sequenceColumns, column)
 	})
 	if len(numbers) == 0 {
 		return queries
 	}
-	sets := append([]rowSet{{oldImages + " t", "t.{column}", -1}, {newImages + " t", "t.{column}", 1}},
-		f.writeLandingSets(t.table, slices.Concat(references, numbers), changes)...)
+	sets := append(t.listUndoSets(), f.writeLandingSets(t.table, slices.Concat(references, numbers), changes)...)
 	for _, column := range numbers {
 		var terms []string
 		for index, rows := range sets {
@@ -93,7 +99,7 @@ func (f *fileWriter) buildAuditQueries(schema *Schema, t auditTable) []string {
 				t.formatColumns([]string{column}, "", t.formatNumber(column, rows.valueFormat)), rows.weight, index < 2, rows.source))
 		}
 		queries = append(queries, fmt.Sprintf(`%s FROM (
-  SELECT reference, number * sum(weight) AS amount, (sum(weight) FILTER (WHERE is_undo) > 0 AND sum(weight) FILTER (WHERE NOT is_undo) > 0) IS TRUE AS is_in_both
+  SELECT reference, number * sum(weight) AS amount, (sum(weight) FILTER (WHERE is_undo) = sum(weight) FILTER (WHERE NOT is_undo)) IS TRUE AS is_in_both
   FROM (%s) terms WHERE number IS NOT NULL GROUP BY reference, number HAVING sum(weight) <> 0) numbers
 GROUP BY reference HAVING sum(amount) <> 0 AND NOT bool_and(is_in_both)`,
 			t.formatFailingRow("NULL", t.formatColumns([]string{column}, "", "{name}"), "concat('has new values that sum to ', sum(amount), ' over the landing and the undo')"),

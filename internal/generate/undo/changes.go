@@ -24,6 +24,8 @@ type change struct {
 	isFromTrigger bool
 	// isReplaced is true if the proposal deleted the row and inserted its key again, in a table with triggers. It then owns every column.
 	isReplaced bool
+	// isTouched is true if each write was an update by the proposal itself that changed nothing, apart from times that BEFORE triggers set.
+	isTouched bool
 	// firstOwnVersion is the row before the proposal's first own write to it.
 	firstOwnVersion model.Row
 	// cascadedColumns get their original values from the update of a referenced key.
@@ -167,6 +169,8 @@ func combineChain(schema *Schema, chain []rowlog.Write) (*change, error) {
 		combined.landed = rows.After
 	}
 	combined.setColumns(chain, isOwn, isFromTrigger)
+	combined.isTouched = len(isOwn) == 0 && combined.hasOnlyNewTimes() &&
+		!slices.ContainsFunc(chain, func(write rowlog.Write) bool { return write.IsFromTrigger || write.Before == nil || write.After == nil })
 	return combined, nil
 }
 

@@ -58,7 +58,6 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change, steps []ste
 			e.addQueries(proposal.TriggerCheckName, t.formatFailingRow("NULL", "NULL", unreadableProblem))
 			continue
 		}
-		t.setProbedColumns(tableChanges, len(t.listReattachedRows(changesByTable)) > 0)
 		e.addQueries(columnCheckName, t.formatSignatureQuery())
 		e.addQueries(conversionCheckName, t.formatConversionQuery(tableChanges))
 		e.addQueries(proposal.TriggerCheckName, t.listSharedColumnQueries(tableChanges)...)
@@ -68,6 +67,7 @@ func (f *fileWriter) buildEnding(tables []*table, changes []*change, steps []ste
 				e.addQueries(proposal.TriggerCheckName, f.buildKeylessCancellationQuery(t, tableChanges))
 			}
 		} else {
+			t.setProbedColumns(tableChanges)
 			rows := f.writeChangeTable(t, tableChanges)
 			e.addQueries(valueCheckName, rows.formatValueQuery(f.landingClock), rows.formatReusedKeyQuery(), f.buildReattachedRowQuery(t, changesByTable))
 			if !t.isAuditTable {

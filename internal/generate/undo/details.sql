@@ -19,8 +19,16 @@ SELECT pgland.escape_text(json_build_object(
     FROM pg_class c WHERE oid = ANY ($1::oid[])),
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'is_before_row', tgtype & 3 = 3, 'is_on_update', tgtype & 16 = 16,
-      'has_column_list', cardinality(tgattr::int2[]) > 0, 'is_deferrable', tgdeferrable))
-    FROM pg_trigger WHERE NOT tgisinternal AND NOT starts_with(tgname, 'pgland_') AND tgrelid = ANY ($1::oid[])),
+      'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr)), 'is_deferrable', tgdeferrable,
+      'is_in_c', lanname = 'c', 'arguments', encode(tgargs, 'escape'), 'signature', {trigger_signature},
+      'source', CASE WHEN tgtype & 19 = 19 AND cardinality(tgattr::int2[]) = 0 AND tgqual IS NULL AND tgenabled IN ('O', 'A') AND lanname IN ('c', 'plpgsql') THEN prosrc END))
+    FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
+    WHERE NOT tgisinternal AND NOT starts_with(tgname, 'pgland_') AND tgrelid = ANY ($1::oid[])),
+  'sequence_columns', (
+    SELECT json_agg(json_build_object('oid', attrelid::bigint, 'columns', ARRAY[attname])) FROM pg_attribute
+    WHERE attrelid = ANY ($1::oid[]) AND (attidentity <> '' OR EXISTS (
+      SELECT FROM pg_attrdef d JOIN pg_depend ON classid = d.tableoid AND objid = d.oid AND refclassid = 'pg_class'::regclass JOIN pg_sequence ON seqrelid = refobjid
+      WHERE adrelid = attrelid AND adnum = attnum))),
   'function_definitions', (
     SELECT json_object_agg(proname, definitions) FROM (
       SELECT proname, array_agg(pg_get_functiondef(p.oid)) AS definitions

@@ -30,6 +30,8 @@ const (
 	prefixKey = "key_"
 	// prefixChanged is a boolean, for a column that only some of the rows change.
 	prefixChanged = "changed_"
+	// prefixProbed is true if a probe has shown that the column is a modification time of the row.
+	prefixProbed = "probed_"
 )
 
 // fileWriter builds a proposal file.
@@ -107,6 +109,9 @@ func (t *table) listDataColumns(prefix string, columns []string) (dataColumns []
 				}
 				return c.landed[column]
 			}
+		case prefixProbed:
+			next.template = "true"
+			next.getValue = func(*change) *string { return nil }
 		case prefixChanged:
 			next.template = "true"
 			next.getValue = func(c *change) *string { return new(strconv.FormatBool(slices.Contains(c.columns, column))[:1]) }
@@ -117,7 +122,7 @@ func (t *table) listDataColumns(prefix string, columns []string) (dataColumns []
 }
 
 // formatColumns formats each of columns and joins the results. In format, {column} is
-// its name, {name} is that as a literal, and {new}, {old}, {key} and {changed} are its counterparts in the data table u.
+// its name, {name} is that as a literal, and {new}, {old}, {key}, {changed} and {probed} are its counterparts in the data table u.
 // {table} is the name of t as a literal.
 func (t *table) formatColumns(columns []string, separator, format string) string {
 	parts := make([]string, len(columns))
@@ -125,7 +130,8 @@ func (t *table) formatColumns(columns []string, separator, format string) string
 		parts[index] = strings.NewReplacer(
 			"{column}", quoteName(column), "{name}", syntax.QuoteLiteral(column), "{label}", syntax.QuoteLiteral(column+"="), "{new}", "u."+t.formatDataName(prefixLanded, column),
 			"{old}", "u."+t.formatDataName(prefixOriginal, column), "{changed}", "u."+t.formatDataName(prefixChanged, column),
-			"{key}", "u."+t.formatDataName(prefixKey, column), "{table}", syntax.QuoteLiteral(t.QualifiedName),
+			"{key}", "u."+t.formatDataName(prefixKey, column), "{probed}", "u."+t.formatDataName(prefixProbed, column),
+			"{table}", syntax.QuoteLiteral(t.QualifiedName),
 		).Replace(format)
 	}
 	return strings.Join(parts, separator)

@@ -65,6 +65,10 @@ func (r changeTable) hasReplacedRows() bool {
 	return slices.ContainsFunc(r.changes, func(c *change) bool { return c.isReplaced })
 }
 
+func (r changeTable) hasTouchedRows() bool {
+	return slices.ContainsFunc(r.changes, func(c *change) bool { return c.isTouched })
+}
+
 func (r changeTable) listAllDataColumns() []dataColumn {
 	columns := []dataColumn{{name: "operation", template: "''", getValue: func(c *change) *string {
 		if c.isFromTrigger {
@@ -74,6 +78,9 @@ func (r changeTable) listAllDataColumns() []dataColumn {
 	}}}
 	if r.hasReplacedRows() {
 		columns = append(columns, dataColumn{name: "is_replaced", template: "true", getValue: func(c *change) *string { return new(strconv.FormatBool(c.isReplaced)) }})
+	}
+	if r.hasTouchedRows() {
+		columns = append(columns, dataColumn{name: "is_touched", template: "true", getValue: func(c *change) *string { return new(strconv.FormatBool(c.isTouched)) }})
 	}
 	emptyCounters := r.findEmptyCounters()
 	for _, name := range mergeColumns(r.Key, r.changedColumns) {
@@ -93,7 +100,7 @@ func (r changeTable) listAllDataColumns() []dataColumn {
 			columns = append(columns, column)
 		}
 	}
-	return append(columns, r.listDataColumns(prefixChanged, r.ownColumns)...)
+	return slices.Concat(columns, r.listDataColumns(prefixChanged, r.ownColumns), r.listDataColumns(prefixProbed, r.probedColumns))
 }
 
 // findEmptyCounters returns, for each row with a nonzero number that a trigger inserted, that row with 0 for its numbers
@@ -152,10 +159,10 @@ func (r changeTable) formatValueQuery(landingClock clockRange) string {
 		before := formatLiteral("b.{column}")
 		landed := formatLiteral("{new}")
 		isChanged := before + " <> " + landed
-		if slices.Contains(r.probedColumns, column) {
-			// A modification time is exempt: the landing, the later write and the undo's trigger have each left their clock in it.
-			isChanged += fmt.Sprintf("\n    AND (%s\n    AND %s\n    AND %s) IS NOT TRUE", r.formatModificationTimeTest(column),
-				r.formatLandedClockTest(column, landingClock), r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()))
+		if r.canBeModificationTime(column) {
+			// A modification time is exempt: the landing and the later write have each left their clock in it.
+			isChanged += fmt.Sprintf("\n    AND (%s\n    AND %s\n    AND b.{column} <= %s) IS NOT TRUE", r.formatModificationTimeTest(column),
+				r.formatLandedClockTest(column, landingClock), r.formatLatestTime(column))
 		}
 		cells = append(cells, r.formatColumns([]string{column}, "", "({name}, CASE WHEN {changed} AND NOT ")+isAbsent+r.formatColumns([]string{column}, "",
 			fmt.Sprintf(" AND %s\n    THEN concat('is ', %s, ', but the landing left ', %s) END)", isChanged, before, landed)))
@@ -213,27 +220,36 @@ func formatUndoChange(isExempt string) string {
 	return strings.Join([]string{"{name}", formatLiteral("b.{column}"), formatLiteral("a.{column}"), isExempt}, ", ")
 }
 
-// formatNewTimeTest is true if column is a modification time that has the undo's time.
+// formatNewTimeTest is true if a clock trigger has given column the undo's time.
 func (r changeTable) formatNewTimeTest(column string) string {
-	if !slices.Contains(r.probedColumns, column) {
+	if r.findClockTrigger(column) == nil {
 		return "false"
 	}
-	return r.formatModificationTimeTest(column) + " AND " + r.formatClockTest(column, "a.{column}", undoClock)
+	return r.formatClockTriggerTest(column) + " AND " + r.formatClockTest(column, "a.{column}", undoClock)
 }
 
 // formatTimeExemption is true if the time in column, which is one of changedColumns, need not be the original one.
 func (r changeTable) formatTimeExemption(column string, landingClock clockRange) string {
-	isFromTrigger := r.formatClockTest(column, "{new}", landingClock)
+	isLandingTime := r.formatClockTest(column, "{new}", landingClock)
+	isNewTime := r.formatClockTest(column, "a.{column}", undoClock) + " AND a.{column} IS DISTINCT FROM b.{column}"
+	isFromTrigger := isLandingTime
+	isFromBothTriggers := isLandingTime
 	if slices.Contains(r.ownColumns, column) {
 		isFromTrigger += " AND NOT {changed}"
+		// A trigger that replaces the time that the undo assigns has also replaced the proposal's. One that only fills a NULL has not.
+		isFromBothTriggers += " AND (NOT {changed} OR {old} IS NOT NULL)"
 	}
-	test := fmt.Sprintf("%s\n      AND %s\n      AND %s AND a.{column} <> b.{column}", isFromTrigger,
-		r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()), r.formatClockTest(column, "a.{column}", undoClock))
-	if !slices.Contains(r.probedColumns, column) {
-		return test
+	tests := []string{fmt.Sprintf("%s\n      AND %s\n      AND %s", isFromBothTriggers, r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()), isNewTime)}
+	if r.hasTouchedRows() {
+		tests = append(tests, "u.is_touched AND NOT s.has_before AND "+isLandingTime)
 	}
-	return fmt.Sprintf("%s\n      OR %s AND NOT s.has_before AND %s\n      OR %s\n      AND (u.operation = 'delete' OR a.{column} IS DISTINCT FROM b.{column} AND %s)",
-		test, isFromTrigger, r.formatModificationTimeTest(column), r.formatNewTimeTest(column), r.formatLandedClockTest(column, landingClock))
+	if r.canBeModificationTime(column) {
+		tests = append(tests, fmt.Sprintf("%s AND NOT s.has_before AND %s", isFromTrigger, r.formatModificationTimeTest(column)), r.formatNewTimeTest(column))
+	}
+	if slices.Contains(r.probedColumns, column) {
+		tests = append(tests, fmt.Sprintf("{probed} AND %s\n      AND (u.operation = 'delete' OR %s)", isNewTime, r.formatLandedClockTest(column, landingClock)))
+	}
+	return strings.Join(tests, "\n      OR ")
 }
 
 // formatChangedColumnQuery returns the problems of one row in changedColumns.
@@ -273,11 +289,7 @@ func (r changeTable) formatOtherColumnQuery() string {
 	columns := mergeColumns(r.changedColumns, r.listUngeneratedColumns())[len(r.changedColumns):]
 	var rows []string
 	for _, column := range columns {
-		isExempt := "false"
-		if !slices.Contains(r.storedColumns, column) { // The column was added after the landing.
-			isExempt = r.formatNewTimeTest(column)
-		}
-		rows = append(rows, r.formatColumns([]string{column}, "", "("+formatUndoChange(isExempt)+")"))
+		rows = append(rows, r.formatColumns([]string{column}, "", "("+formatUndoChange(r.formatNewTimeTest(column))+")"))
 	}
 	if rows == nil {
 		return ""
@@ -285,54 +297,4 @@ func (r changeTable) formatOtherColumnQuery() string {
 	return fmt.Sprintf("SELECT name, %s\n  FROM (%s) v (name, before, after, is_exempt)\n"+
 		"  WHERE s.has_before AND s.has_after AND %s <> %s AND before <> after AND is_exempt IS NOT TRUE",
 		undoOnlyProblem, formatValues(rows), r.formatRowText(columns, "b.{column}"), r.formatRowText(columns, "a.{column}"))
-}
-
-// listCorrections returns the statements that set the proposal's own values again where triggers have changed them.
-// For example, a reinserted parent has its original count, and triggers then count its reinserted children again.
-//
-// A row that the proposal only updated keeps what the undo's triggers write, as in plain SQL, and the cancellation check
-// compares that. The exception is a shared column, which needs an accept directive in any case.
-func (r changeTable) listCorrections() (statements []string) {
-	var sharedColumns []string
-	for _, c := range r.changes {
-		sharedColumns = mergeColumns(sharedColumns, c.sharedColumns)
-	}
-	reinserted := filterChanges(r.changes, func(c *change) bool { return c.isOwnDelete() || c.isReplaced })
-	columns := filterColumns(mergeColumns(r.listOwnColumns(reinserted), sharedColumns), func(column string) bool {
-		return !slices.Contains(r.Key, column) && !r.isIdentityColumn(column)
-	})
-	if len(columns) == 0 {
-		return nil
-	}
-	if !r.hasColumnTriggers() {
-		return []string{r.formatCorrection(columns, sharedColumns)}
-	}
-	// The times are last, because the correction of another column can set them.
-	for _, column := range mergeColumns(filterColumns(columns, func(column string) bool { return !r.isTime(column) }), columns) {
-		statements = append(statements, r.formatCorrection([]string{column}, sharedColumns))
-	}
-	return statements
-}
-
-func (r changeTable) formatCorrection(columns, sharedColumns []string) string {
-	isReinserted := "u.operation = 'delete'"
-	if r.hasReplacedRows() {
-		isReinserted = "(u.operation = 'delete' OR u.is_replaced)"
-	}
-	var assignments []string
-	var conditions []string
-	for _, column := range columns {
-		isCompared := "{changed}"
-		if !slices.Contains(sharedColumns, column) {
-			isCompared += " AND " + isReinserted
-		}
-		assignments = append(assignments, r.formatColumns([]string{column}, "", "{column} = CASE WHEN "+isCompared+" THEN {old} ELSE t.{column} END"))
-		if slices.Contains(r.probedColumns, column) {
-			// The trigger that has replaced the time in one update would replace it in the next too.
-			isCompared += " AND (u.operation = 'update' AND " + r.formatModificationTimeTest(column) + ") IS NOT TRUE"
-		}
-		conditions = append(conditions, r.formatColumns([]string{column}, "", isCompared+" AND "+formatLiteral("t.{column}")+" <> "+formatLiteral("{old}")))
-	}
-	return fmt.Sprintf("\n-- Triggers may have changed restored values.\nUPDATE %s t SET %s\nFROM %s u WHERE %s AND u.operation IN ('update', 'delete') AND (\n  %s);\n",
-		r.formatTarget(), strings.Join(assignments, ",\n  "), r.name, r.formatColumns(r.Key, " AND ", "t.{column} = {old}"), strings.Join(conditions, "\n  OR "))
 }

@@ -34,33 +34,26 @@ type rowSet struct {
 	valueFormat string
 	// weight is 1 for created versions, and -1 for replaced ones.
 	weight int
+	// masks has, for a time column, the condition under which a value is not compared.
+	masks map[string]string
 }
 
 // buildKeylessCancellationQuery finds the rows that the landing and the undo together have not created as often as they have replaced them.
 // Of the columns that triggers updated, the numbers are summed instead of compared, so that a later write to a counter is no difference.
 func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) string {
-	undoSets := []rowSet{
-		{t.formatImages(proposal.OldImageSchema) + " t", "t.{column}", -1},
-		{t.formatImages(proposal.NewImageSchema) + " t", "t.{column}", 1},
-	}
-	landingSets := f.writeLandingSets(t, t.storedColumns, changes)
+	undoSets := t.listUndoSets()
 	updates := filterOperation(changes, model.OperationUpdate)
+	others := filterChanges(changes, func(c *change) bool { return c.getOperation() != model.OperationUpdate })
+	landingSets := slices.Concat(f.writeLandingSets(t, t.storedColumns, updates), f.writeLandingSets(t, t.storedColumns, others))
 	summed := filterColumns(t.storedColumns, func(column string) bool {
 		return t.isNumber(column) && slices.ContainsFunc(updates, func(c *change) bool { return slices.Contains(c.triggerColumns, column) })
 	})
-	// masks has, for a time column, the condition under which it is not compared.
-	masks := t.listModificationTimeTests()
 	for _, column := range filterColumns(t.storedColumns, t.isTime) {
-		if slices.ContainsFunc(updates, func(c *change) bool { return !c.changesColumn(column) }) {
-			delete(masks, column) // An update of the landing has kept the time.
-		}
-		if len(changes) > 0 && !slices.ContainsFunc(changes, func(c *change) bool {
-			return c.getOperation() != model.OperationUpdate || !slices.Contains(c.triggerColumns, column)
-		}) {
-			masks[column] = joinNonEmpty(" OR ", masks[column], f.formatKeylessClockTest(t, column, undoSets, landingSets[1]))
+		if len(updates) > 0 && t.findClockTrigger(column) == nil && !slices.ContainsFunc(updates, func(c *change) bool { return !slices.Contains(c.triggerColumns, column) }) {
+			f.maskNewTimes(t, column, undoSets, landingSets)
 		}
 	}
-	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed, masks)
+	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed)
 	if !t.hasAddedColumns() {
 		return query
 	}
@@ -70,10 +63,11 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 	for _, rows := range landingSets {
 		conditions = append(conditions, fmt.Sprintf("NOT EXISTS (SELECT FROM %s WHERE %s = %s)", rows.source, t.formatRowText(compared, rows.valueFormat), t.formatRowText(compared, "t.{column}")))
 	}
+	undoSets = t.listUndoSets()
 	for index := range undoSets {
 		undoSets[index].source += " WHERE " + strings.Join(conditions, " AND ")
 	}
-	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil, t.listModificationTimeTests())
+	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil)
 }
 
 // writeLandingSets writes the columns of the row versions that changes replaced, and of those that they created.
@@ -82,27 +76,40 @@ func (f *fileWriter) writeLandingSets(t *table, columns []string, changes []*cha
 		return f.writeDataTable(t, t.listDataColumns(prefix, columns), filterChanges(changes, isIncluded)) + " u"
 	}
 	return []rowSet{
-		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1},
-		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1},
+		{writeRows(prefixOriginal, func(c *change) bool { return c.original != nil }), "{old}", -1, t.listClockTriggerTests()},
+		{writeRows(prefixLanded, func(c *change) bool { return c.landed != nil }), "{new}", 1, t.listClockTriggerTests()},
 	}
 }
 
-// formatKeylessClockTest is true if the undo has written as many rows as the landing, and each has got a new time in column from both.
-func (f *fileWriter) formatKeylessClockTest(t *table, column string, undoSets []rowSet, landed rowSet) string {
-	formatValue := func(rows rowSet) string { return t.formatColumns([]string{column}, "", rows.valueFormat) }
-	formatCount := func(rows rowSet, clock clockRange) string {
-		return fmt.Sprintf("(SELECT count(*) FROM %s HAVING bool_and(%s IS TRUE))", rows.source, "("+t.formatClockTest(column, formatValue(rows), clock)+")")
+// listUndoSets returns the row versions that the undo has replaced, and those that it has created.
+func (t *table) listUndoSets() []rowSet {
+	return []rowSet{
+		{t.formatImages(proposal.OldImageSchema) + " t", "t.{column}", -1, t.listClockTriggerTests()},
+		{t.formatImages(proposal.NewImageSchema) + " t", "t.{column}", 1, t.listClockTriggerTests()},
 	}
-	return fmt.Sprintf("%s = ALL (ARRAY[%s, %s])\n    AND NOT EXISTS (SELECT %s FROM %s INTERSECT SELECT %[4]s FROM %[6]s)",
-		formatCount(landed, f.landingClock), formatCount(undoSets[0], f.landingClock.extendToUndo()), formatCount(undoSets[1], undoClock),
-		formatValue(undoSets[0]), undoSets[0].source, undoSets[1].source)
+}
+
+// maskNewTimes exempts the times that triggers wrote to column, if each update of the landing has its clock, and as many rows have a
+// new time from the undo. landingSets has the old and the new versions of the updated rows, and then those of the others.
+func (f *fileWriter) maskNewTimes(t *table, column string, undoSets, landingSets []rowSet) {
+	formatTest := func(rows rowSet, clock clockRange) string {
+		return "(" + t.formatClockTest(column, t.formatColumns([]string{column}, "", rows.valueFormat), clock) + ") IS TRUE"
+	}
+	isNewTime := fmt.Sprintf("%s AND t.%s NOT IN (SELECT t.%[2]s FROM %s WHERE t.%[2]s IS NOT NULL)", formatTest(undoSets[1], undoClock), quoteName(column), undoSets[0].source)
+	isFromBoth := fmt.Sprintf("(SELECT count(*) FROM %s HAVING bool_and(%s))\n    = (SELECT count(*) FROM %s WHERE %s)",
+		landingSets[1].source, formatTest(landingSets[1], f.landingClock), undoSets[1].source, isNewTime)
+	landingSets[0].masks[column] = isFromBoth
+	landingSets[1].masks[column] = isFromBoth
+	landingSets[3].masks[column] = isFromBoth + " AND " + formatTest(landingSets[3], f.landingClock)
+	undoSets[0].masks[column] = isFromBoth + " AND " + formatTest(undoSets[0], f.landingClock.extendToUndo())
+	undoSets[1].masks[column] = isFromBoth + " AND " + isNewTime
 }
 
 // formatMultisetQuery groups the rows of sets by those of columns that are not summed. It returns the groups whose weights or weighted sums are not 0.
-func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string, masks map[string]string) string {
+func (t *table) formatMultisetQuery(sets []rowSet, columns, summed []string) string {
 	var terms []string
 	for _, rows := range sets {
-		setMasks := maps.Clone(masks)
+		setMasks := maps.Clone(rows.masks)
 		var numbers []string
 		for _, column := range summed {
 			numbers = append(numbers, t.formatColumns([]string{column}, "", t.formatFiniteNumber(column, rows.valueFormat)))

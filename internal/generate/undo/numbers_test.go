@@ -25,6 +25,19 @@ func TestUndoComparesOnlyFiniteNumbersByTheirDifference(t *testing.T) {
 	runUndoCases(t, cases)
 }
 
+func TestUndoNeedsADirectiveForACounterThatItDoesNotRestoreExactly(t *testing.T) {
+	rounded := buildBidCase(allEvents, `UPDATE totals SET amount = amount + difference`, undoCase{
+		later: `INSERT INTO bids VALUES (2, 50)`, acceptLines: "-- pgland:accept public.totals", query: `SELECT amount::numeric::text FROM totals`, expected: "50.1",
+	})
+	rounded.schema += `; ALTER TABLE totals ALTER amount TYPE float`
+	runUndoCases(t, map[string]undoCase{
+		"a float": rounded,
+		"a time that only the increment sets": buildBidCase(allEvents,
+			`UPDATE auctions SET amount = amount + difference, first_bid_at = CASE TG_OP WHEN 'INSERT' THEN now() ELSE first_bid_at END`,
+			undoCase{acceptLines: `-- pgland:accept public.auctions."first_bid_at"`, query: `SELECT amount::text FROM auctions`, expected: "0"}),
+	})
+}
+
 func TestUndoComparesTheAmountsOfADeclaredAuditTable(t *testing.T) {
 	// buildCase returns a case whose trigger appends amount for each update for which condition is true.
 	buildCase := func(amount, condition string, outcome undoCase) undoCase {
@@ -44,11 +57,22 @@ func TestUndoComparesTheAmountsOfADeclaredAuditTable(t *testing.T) {
 	)
 	runUndoCases(t, map[string]undoCase{
 		"reversals":          buildCase(difference, `true`, undoCase{change: transfer, later: `INSERT INTO ledger (amount) VALUES (7)`, expected: "5 7"}),
-		"a history":          buildCase(`NULL`, `true`, undoCase{change: credit + credit, expected: "3 "}),
+		"a history":          buildCase(`NULL`, `true`, undoCase{change: transfer, expected: "4 "}),
 		"no reversal":        buildCase(difference, isCredit, undoCase{change: credit, acceptLines: acceptLedgerLine, expected: "1 100"}),
 		"a reversal of zero": buildCase(`greatest(`+difference+`, 0)`, `true`, undoCase{change: credit, acceptLines: acceptLedgerLine + `."amount"`, expected: "2 100"}),
 		"a credit for another account": buildCase(difference, isCredit, undoCase{
 			schema: `ALTER TABLE ledger ADD FOREIGN KEY (account_id) REFERENCES accounts`, change: transfer, acceptLines: acceptLedgerLine + `."amount"`, expected: "2 200",
+		}),
+		"a repeated amount": buildCase(`100`, `true`, undoCase{
+			schema: `ALTER TABLE ledger ADD FOREIGN KEY (account_id) REFERENCES accounts`, change: credit + credit, acceptLines: acceptLedgerLine + `."amount"`, expected: "3 300",
+		}),
+		"an amount in a unique index": buildCase(`greatest(`+difference+`, 0)`, `true`, undoCase{
+			schema: `CREATE UNIQUE INDEX ON ledger (account_id, amount)`, change: credit, acceptLines: acceptLedgerLine + `."amount"`, expected: "2 100",
+		}),
+		"a customer's row that the undo deletes": buildCase(difference, `true`, undoCase{
+			schema: `CREATE FUNCTION delete_entries() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM ledger WHERE amount IS NULL; RETURN NULL; END';
+				CREATE TRIGGER delete_entries AFTER UPDATE ON accounts EXECUTE FUNCTION delete_entries()`,
+			change: credit, later: `INSERT INTO ledger DEFAULT VALUES`, acceptLines: acceptLedgerLine, expected: "2 0",
 		}),
 		"a renamed column": buildCase(difference, `true`, undoCase{
 			change: credit, later: `ALTER TABLE ledger RENAME created_at TO appended_at`, acceptLines: acceptLedgerLine, expected: "2 0",

@@ -49,6 +49,8 @@ type table struct {
 	// identityColumns are GENERATED ALWAYS AS IDENTITY, so no update can set them.
 	identityColumns  []string
 	partitionColumns []string
+	// sequenceColumns get their defaults from a sequence.
+	sequenceColumns []string
 	// outputFunctions has, by column, the name of the output function of its type.
 	outputFunctions map[string]string
 	// initialValues has the SQL of the value that ADD COLUMN gave to the existing rows, until a rewrite removes it from the catalog.
@@ -82,9 +84,18 @@ type trigger struct {
 	TableOID    uint32 `json:"oid"`
 	IsBeforeRow bool   `json:"is_before_row"`
 	IsOnUpdate  bool   `json:"is_on_update"`
-	// HasColumnList is true for UPDATE OF, which fires for each row of a statement that assigns a listed column.
-	HasColumnList bool `json:"has_column_list"`
-	IsDeferrable  bool `json:"is_deferrable"`
+	// Columns is the list of UPDATE OF, which fires for each row of a statement that assigns one of them.
+	Columns      []string `json:"columns"`
+	IsDeferrable bool     `json:"is_deferrable"`
+	// Source is that of the function, if the trigger fires before every update of a row.
+	Source string `json:"source"`
+	IsInC  bool   `json:"is_in_c"`
+	// Arguments has \000 after each.
+	Arguments string `json:"arguments"`
+	// Signature is the result of triggerSignatureSQL.
+	Signature string `json:"signature"`
+	// clockColumn is the column that it sets from the clock in every update, or "".
+	clockColumn string
 }
 
 type columnList struct {
@@ -97,6 +108,7 @@ type columnList struct {
 type details struct {
 	Indexes                 []columnList                 `json:"indexes"`
 	IdentityColumns         []columnList                 `json:"identity_columns"`
+	SequenceColumns         []columnList                 `json:"sequence_columns"`
 	OutputFunctions         map[uint32]map[string]string `json:"output_functions"`
 	PartitionColumns        []columnList                 `json:"partition_columns"`
 	RelationsWithRules      []string                     `json:"relations_with_rules"`
@@ -127,7 +139,8 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 	}
 	var loaded details
 	writtenOIDs := listWrittenOIDs(tables, writes)
-	if err := querier.QueryRow(ctx, strings.Replace(detailsQuery, "{signature}", signatureSQL, 1), writtenOIDs).Scan(&loaded); err != nil {
+	query := strings.NewReplacer("{signature}", signatureSQL, "{trigger_signature}", triggerSignatureSQL).Replace(detailsQuery)
+	if err := querier.QueryRow(ctx, query, writtenOIDs).Scan(&loaded); err != nil {
 		return nil, fmt.Errorf("read the unique indexes and triggers: %w", err)
 	}
 	schema := &Schema{
@@ -151,6 +164,7 @@ func LoadSchema(ctx context.Context, querier catalog.Querier, writes []rowlog.Wr
 	}
 	for _, current := range loaded.Triggers {
 		if root := rootsByOID[current.TableOID]; root != nil {
+			current.setClockColumn()
 			root.triggers = append(root.triggers, current)
 		}
 	}
@@ -186,6 +200,11 @@ func (d details) addColumnLists(rootsByOID map[uint32]*table) {
 	for _, identity := range d.IdentityColumns {
 		if root := rootsByOID[identity.OID]; root != nil {
 			root.identityColumns = mergeColumns(root.identityColumns, identity.Columns)
+		}
+	}
+	for _, sequence := range d.SequenceColumns {
+		if root := rootsByOID[sequence.OID]; root != nil {
+			root.sequenceColumns = mergeColumns(root.sequenceColumns, sequence.Columns)
 		}
 	}
 	for oid, values := range d.InitialValues {
@@ -275,7 +294,14 @@ func (t *table) isReference(column string) bool {
 }
 
 func (t *table) hasColumnTriggers() bool {
-	return slices.ContainsFunc(t.triggers, func(current trigger) bool { return current.HasColumnList })
+	return slices.ContainsFunc(t.triggers, func(current trigger) bool { return len(current.Columns) > 0 })
+}
+
+// isInTriggerList reports whether an assignment of column can fire an UPDATE OF trigger. A listed generated column can depend on any.
+func (t *table) isInTriggerList(column string) bool {
+	return slices.ContainsFunc(t.triggers, func(current trigger) bool {
+		return slices.ContainsFunc(current.Columns, func(listed string) bool { return listed == column || t.Columns[t.FindColumn(listed)].IsGenerated })
+	})
 }
 
 // formatTarget returns the name with which a statement reaches the table's own rows.

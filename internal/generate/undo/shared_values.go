@@ -47,7 +47,7 @@ func (f *fileWriter) buildReattachedRowQuery(t *table, changesByTable map[*table
 	columns := mergeColumns(t.Key, t.storedColumns)
 	failingRow := t.formatFailingRow(t.formatKeyText(t.Key, "{new}"), "NULL", "'has changed since the landing, so the original values of the row that it referenced may be outdated'")
 	dataTable := f.writeDataTable(t, t.listDataColumns(prefixLanded, columns), reattached)
-	masks := t.listModificationTimeTests()
+	masks := t.listClockTriggerTests()
 	return fmt.Sprintf("%s FROM %s u JOIN %s b ON %s\nWHERE %s <> %s", failingRow, dataTable, t.formatImages(proposal.OldImageSchema),
 		t.formatColumns(t.Key, " AND ", "b.{column} = {new}"), t.formatMaskedRow(columns, "b.{column}", masks), t.formatMaskedRow(columns, "{new}", masks))
 }

@@ -38,7 +38,6 @@ func (f *fileWriter) writeSteps(steps []step) {
 		}
 		source := dataTables[step.group]
 		run := steps[index : index+countEqualGroups(steps[index:])]
-		probes := formatProbesAfter(steps, index)
 		var statement string
 		switch {
 		case len(run) >= minLoopSteps:
@@ -49,7 +48,7 @@ func (f *fileWriter) writeSteps(steps []step) {
 		default:
 			statement = step.formatStatement(source + " u")
 		}
-		statements = append(statements, "\n"+statement+";\n"+probes)
+		statements = append(statements, "\n"+statement+";\n"+formatProbesAfter(steps, index))
 	}
 	f.WriteString(strings.Join(statements, ""))
 }

@@ -41,6 +41,15 @@ func TestUndoLeavesNoTimeThatIsNotAModificationTime(t *testing.T) {
 		"an own time that a trigger fills": buildInvoiceCase(`UPDATE`, `NEW.paid_at := coalesce(NEW.paid_at, now())`, undoCase{change: setTime, expected: secondTime}),
 		"a creation time": buildInvoiceCase(`INSERT OR UPDATE`, `NEW.paid_at := CASE TG_OP WHEN 'INSERT' THEN now() ELSE OLD.paid_at END`,
 			undoCase{change: `DELETE FROM invoices WHERE id = 1`, expected: firstTime}),
+		"a creation time beside a row without one": buildInvoiceCase(`INSERT OR UPDATE`, `NEW.paid_at := coalesce(OLD.paid_at, now())`,
+			undoCase{change: `DELETE FROM invoices WHERE id = 1; UPDATE invoices SET note = 'x'`, expected: firstTime}),
+		"a creation time beside a row that always gets a time": buildInvoiceCase(`INSERT OR UPDATE`,
+			`IF OLD.status = 'paid' THEN RETURN NEW; END IF; NEW.paid_at := CASE WHEN TG_OP = 'INSERT' OR NEW.status = 'open' THEN now() END`,
+			undoCase{
+				schema: `CREATE FUNCTION keep_time() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.paid_at := OLD.paid_at; RETURN NEW; END';
+					CREATE TRIGGER keep_time BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION keep_time()`,
+				change: `DELETE FROM invoices WHERE id = 1`, expected: firstTime,
+			}),
 		"a creation time without a key": buildInvoiceCase(`INSERT`, `NEW.paid_at := now()`,
 			undoCase{schema: `ALTER TABLE invoices DROP CONSTRAINT invoices_pkey`, change: `DELETE FROM invoices WHERE id = 1`, expected: "has a write in only one"}),
 		"a cleared time without a key": buildInvoiceCase(`UPDATE`, setOrClear,
@@ -83,6 +92,31 @@ func TestUndoNeedsNoEditBesideEachFormOfModificationTime(t *testing.T) {
 			cases[changeName+", "+triggerName] = buildInvoiceCase(trigger.events, trigger.body,
 				undoCase{change: change, query: `SELECT string_agg(status, ' ' ORDER BY id) FROM invoices`, expected: "paid open"})
 		}
+	}
+	const statusQuery = `SELECT string_agg(status, ' ' ORDER BY id) FROM invoices`
+	for name, test := range map[string]struct{ events, body, schema, change, later string }{
+		"all rows deleted":                   {events: `INSERT OR UPDATE`, body: stamp, change: `DELETE FROM invoices`},
+		"a date":                             {events: `UPDATE`, body: `NEW.paid_on := current_date`, change: `UPDATE invoices SET status = 'void'`},
+		"an unchanged row and a column list": {events: `UPDATE OF status`, body: stamp, change: `UPDATE invoices SET status = 'paid'`},
+		"an assigned time and a column list": {events: `UPDATE OF status`, body: stamp, change: `UPDATE invoices SET status = 'void', paid_at = now() WHERE id = 1`},
+		"a later write of an older transaction": {
+			events: `UPDATE`, body: stamp, change: `UPDATE invoices SET status = 'void'`,
+			later: `ALTER TABLE invoices DISABLE TRIGGER set_time; UPDATE invoices SET paid_at = now() - interval '1 hour'; ALTER TABLE invoices ENABLE TRIGGER set_time`,
+		},
+		"an update and a delete without a key": {
+			events: `UPDATE OF status`, body: stamp, schema: `ALTER TABLE invoices DROP CONSTRAINT invoices_pkey`,
+			change: `UPDATE invoices SET status = 'void' WHERE id = 2; DELETE FROM invoices WHERE id = 1`,
+		},
+	} {
+		cases[name] = buildInvoiceCase(test.events, test.body, undoCase{schema: test.schema, change: test.change, later: test.later, query: statusQuery, expected: "paid open"})
+	}
+	cases["two counters with a check, and a column list"] = undoCase{
+		schema: stampSQL + `CREATE TABLE orders (id int PRIMARY KEY, net int, total int CHECK (total = net + 1), updated_at timestamptz);
+			CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE);
+			CREATE FUNCTION count_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE orders SET net = net + 1, total = total + 1; RETURN NULL; END';
+			CREATE TRIGGER count_item AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION count_item(); INSERT INTO orders VALUES (1, 0, 1); INSERT INTO items VALUES (1, 1);
+			CREATE TRIGGER stamp BEFORE UPDATE OF total ON orders FOR EACH ROW EXECUTE FUNCTION stamp()`,
+		change: `DELETE FROM orders`, query: `SELECT orders::text FROM orders`, expected: "(1,1,2,)",
 	}
 	cases["the only parent, with a counter"] = undoCase{
 		schema: stampSQL + `CREATE TABLE orders (id int PRIMARY KEY, item_count int, updated_at timestamptz);

@@ -7,7 +7,7 @@
 //  3. The check trigger_writes_cancel compares all other writes of the landing with those of the undo.
 //  4. Its target directives refuse a write to any other table, and its reverts directive refuses a second undo.
 //
-// The checks compare values at run time, and nothing here reads the body of a trigger. The file needs no privilege beyond that of any proposal.
+// The checks compare values at run time, and clock_triggers.go alone reads the body of a trigger. The file needs no privilege beyond that of any proposal.
 package undo
 
 import (

@@ -46,12 +46,12 @@ var probeClock = clockRange{start: undoClock.start, end: fmt.Sprintf("clock_time
 // extendToUndo returns the range from the start of c to the end of the undo.
 func (c clockRange) extendToUndo() clockRange { return clockRange{start: c.start, end: undoClock.end} }
 
-// formatCurrentTime returns the value that the time column gets from now().
-func (t *table) formatCurrentTime(column string) string {
-	if t.outputFunctions[column] == dateOutputFunction {
-		return "current_date"
+// formatLatestTime returns an upper bound for a time that a transaction has written to column before the undo's check.
+func (t *table) formatLatestTime(column string) string {
+	if t.outputFunctions[column] == "timestamp_out" {
+		return fmt.Sprintf("greatest((%[1]s)::timestamp, (%[1]s) AT TIME ZONE 'UTC')", undoClock.end)
 	}
-	return "now()"
+	return undoClock.end
 }
 
 func newLandingClock(landing Landing) clockRange {
