@@ -1,6 +1,7 @@
 package recording_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,8 @@ func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
 		CREATE VIEW statements AS SELECT id, note, balance AS credit FROM accounts;
 		CREATE VIEW cards AS SELECT id, cents FROM (SELECT id, note * 100 FROM profiles) p (id, cents);
 		CREATE TABLE members (id int, visit_count int); CREATE TABLE guests () INHERITS (members); INSERT INTO guests VALUES (1, 7);
+		ALTER TABLE members ADD visits int GENERATED ALWAYS AS (visit_count) STORED;
+		CREATE FUNCTION get_account(int) RETURNS SETOF accounts STABLE LANGUAGE sql AS 'SELECT * FROM accounts WHERE id = $1';
 		CREATE PROCEDURE remove_members() LANGUAGE sql AS 'TRUNCATE members'`)
 	const saveBalance = `UPDATE accounts SET balance = 100 WHERE id = 1;`
 	for _, test := range []struct {
@@ -92,6 +95,8 @@ func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
 		{"a view", `SELECT * FROM profiles WHERE id = 1;` + saveBalance, "profiles.note", 2},
 		{"a view of a view", `SELECT * FROM cards WHERE id = 1;` + saveBalance, "cards.cents", 2},
 		{"an expression", `SELECT balance + 0 FROM accounts WHERE id = 1;` + saveBalance, "1", 2},
+		{"a function", `SELECT balance FROM get_account(1);` + saveBalance, "1", 2},
+		{"a generated column", `SELECT visits FROM guests; UPDATE guests SET visit_count = 7;`, "guests.visits", 2},
 		{"an inheritance child", `TABLE members; UPDATE guests SET visit_count = 7;`, "members.visit_count", 2},
 		{"TRUNCATE", `TABLE guests; TRUNCATE guests; INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
 		{"TRUNCATE in a procedure", `TABLE guests; CALL remove_members(); INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
@@ -119,8 +124,17 @@ func TestTimeOfAnEarlierTransactionIsNotUsedWithAnotherClockReading(t *testing.T
 		CREATE FUNCTION get_epoch() RETURNS numeric STABLE LANGUAGE sql RETURN extract(epoch FROM current_timestamp);
 		CREATE FUNCTION queue_jobs() RETURNS void LANGUAGE sql AS 'INSERT INTO jobs SELECT id FROM accounts WHERE balance < 0';
 		CREATE FUNCTION start_jobs() RETURNS void LANGUAGE sql AS $$ UPDATE jobs SET state = 'started' WHERE queued_at < now() $$;
+		CREATE TABLE archive (LIKE jobs);
+		CREATE TABLE reminders (id int, created_at timestamptz DEFAULT now(), due_at timestamptz GENERATED ALWAYS AS (created_at) STORED);
+		CREATE FUNCTION copy_time() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO copies VALUES (NEW.created_at); RETURN NULL; END';
+		CREATE TRIGGER copy_time AFTER INSERT ON reminders FOR EACH ROW EXECUTE FUNCTION copy_time();
+		CREATE TABLE posts (id int PRIMARY KEY, title text, created_at timestamptz DEFAULT now(), updated_at timestamptz DEFAULT now(), deleted_at timestamptz);
+		CREATE FUNCTION stamp_post() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE moment timestamptz := now(); BEGIN NEW.created_at := OLD.created_at;
+		  IF NEW IS DISTINCT FROM OLD AND NEW.updated_at IS NOT DISTINCT FROM OLD.updated_at THEN NEW.updated_at := moment; END IF; RETURN NEW; END';
+		CREATE TRIGGER stamp_post BEFORE UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION stamp_post();
 		CREATE PROCEDURE run_sql(sql text) LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'`)
 	const queue = `SELECT queue_jobs();`
+	const deleteCopies = `DELETE FROM copies WHERE copied_at < now();`
 	for _, test := range []struct {
 		name, script    string
 		statementNumber int
@@ -130,6 +144,11 @@ func TestTimeOfAnEarlierTransactionIsNotUsedWithAnotherClockReading(t *testing.T
 		{"a trigger", `UPDATE jobs SET state = 'a'; DELETE FROM jobs WHERE updated_at < now();`, 2},
 		{"a number", `UPDATE jobs SET epoch = get_epoch(); DELETE FROM jobs WHERE epoch < get_epoch();`, 2},
 		{"a copy", queue + `INSERT INTO copies SELECT queued_at FROM jobs; DELETE FROM copies WHERE copied_at < now();`, 3},
+		{"a copy of all columns", `BEGIN;` + queue + `INSERT INTO archive SELECT * FROM jobs; COMMIT; DELETE FROM archive WHERE queued_at < now();`, 3},
+		{"a copy of a returned row", `WITH added AS (INSERT INTO jobs SELECT 1 WHERE false RETURNING queued_at) INSERT INTO copies SELECT queued_at FROM added;` + deleteCopies, 2},
+		{"a trigger's copy", `INSERT INTO reminders SELECT 1 WHERE false;` + deleteCopies, 2},
+		{"a generated column", `INSERT INTO reminders SELECT 1 WHERE false; DELETE FROM reminders WHERE due_at < now();`, 2},
+		{"a join", queue + queue + `SELECT count(*) FROM jobs JOIN jobs other USING (queued_at);`, 3},
 		{"the order of two stored times", queue + queue + `DELETE FROM jobs WHERE queued_at < (SELECT max(queued_at) FROM jobs);`, 3},
 		{"dynamic SQL", queue + `CALL run_sql('SELECT start_jobs()');`, 2},
 	} {
@@ -140,9 +159,13 @@ func TestTimeOfAnEarlierTransactionIsNotUsedWithAnotherClockReading(t *testing.T
 		})
 	}
 	for name, script := range map[string]string{
-		"one transaction":            `BEGIN;` + queue + `SELECT start_jobs(); COMMIT;`,
-		"times that are only stored": queue + `UPDATE jobs SET state = 'a'; UPDATE jobs SET state = 'b', updated_at = now(); SELECT queued_at FROM jobs;`,
-		"one clock reading":          queue + `DELETE FROM jobs WHERE queued_at < '2020-01-01';`,
+		"one transaction":                       `BEGIN;` + queue + `SELECT start_jobs(); COMMIT;`,
+		"times that are only stored":            queue + `UPDATE jobs SET state = 'a'; UPDATE jobs SET state = 'b', updated_at = now(); SELECT queued_at FROM jobs;`,
+		"a trigger that tests and copies times": `INSERT INTO posts VALUES (1); UPDATE posts SET title = 'a' WHERE id = 1; UPDATE posts SET title = 'b' WHERE id = 1;`,
+		"soft deletes":                          strings.Repeat(`UPDATE posts SET deleted_at = now() WHERE id = 1 AND deleted_at IS NULL;`, 2),
+		"upserts":                               strings.Repeat(`INSERT INTO posts VALUES (1) ON CONFLICT (id) DO UPDATE SET deleted_at = excluded.created_at;`, 2),
+		"supplied times":                        strings.Repeat(`INSERT INTO jobs (queued_at) VALUES ('2020-01-01');`, 2) + `SELECT * FROM jobs WHERE queued_at < now() ORDER BY account_id;`,
+		"one clock reading":                     queue + `DELETE FROM jobs WHERE queued_at < '2020-01-01';`,
 	} {
 		f.run(name, func(_ *testing.T, b *testBranch) {
 			b.runPsql(script)

@@ -50,10 +50,10 @@ func newReplayFixture(t *testing.T) *fixture {
 }
 
 // requireEqualRows lands the record, and requires that the primary then has the branch's rows.
-func (b *testBranch) requireEqualRows() {
+func (b *testBranch) requireEqualRows(options ...model.DraftOptions) {
 	b.t.Helper()
 	expected := pgtest.QueryValue[string](b.t, b.connect(), replayRowsQuery)
-	b.land(model.DraftOptions{Unasserted: []string{"receipts.issued_at"}})
+	b.land(options...)
 	require.Equal(b.t, expected, b.fixture.queryText(b.t, replayRowsQuery))
 }
 
@@ -88,12 +88,25 @@ func TestRecordLandsTheRowsOfItsBranch(t *testing.T) {
 		"any setting": `SET timezone_abbreviations = 'India'; SET quote_all_identifiers = on; SET xmlbinary = hex;
 			INSERT INTO notes (body) VALUES (concat('2026-01-01 12:00 IST'::timestamptz, quote_ident('a'), xmlelement(name a, 'x'::bytea)));`,
 		"a setting of an extension": `SET pg_trgm.similarity_threshold = 0.9; INSERT INTO notes (body) VALUES (('word' % 'words')::text);`,
-		"an upsert that returns a new time": `INSERT INTO receipts (reference) VALUES ('r'); UPDATE accounts SET balance = balance + 1 WHERE id = 1;
-			INSERT INTO receipts (reference) VALUES ('r') ON CONFLICT (reference) DO UPDATE SET issued_at = clock_timestamp() RETURNING issued_at;`,
 	} {
 		f.run(name, func(t *testing.T, b *testBranch) {
 			require.NotContains(t, b.runPsql(script), "ERROR")
 			b.requireEqualRows()
+		})
+	}
+	f.run("an upsert that returns a new time", func(t *testing.T, b *testBranch) {
+		require.NotContains(t, b.runPsql(`INSERT INTO receipts (reference) VALUES ('r'); UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+			INSERT INTO receipts (reference) VALUES ('r') ON CONFLICT (reference) DO UPDATE SET issued_at = clock_timestamp() RETURNING issued_at;`), "ERROR")
+		b.requireEqualRows(model.DraftOptions{Unasserted: []string{"receipts.issued_at"}})
+	})
+	f.Exec(t, `SET ROLE app; CREATE FUNCTION credit_dynamically(account int, action text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		EXECUTE 'CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT ' || action;
+		INSERT INTO batch VALUES (account); UPDATE accounts SET balance = balance + 5 WHERE id IN (TABLE batch); END $$`)
+	for _, action := range []string{"DROP", "DELETE ROWS"} {
+		f.run("dynamic SQL with ON COMMIT "+action, func(t *testing.T, b *testBranch) {
+			require.NotContains(t, b.runPsql(fmt.Sprintf(`SELECT credit_dynamically(1, '%s'); SELECT credit_dynamically(2, '%[1]s');`, action)), "ERROR")
+			b.requireRemedy(2, "one now()")
+			b.requireEqualRows(model.DraftOptions{Literal: []int{2, 3}})
 		})
 	}
 	f.Exec(t, `ALTER ROLE app SET DateStyle = 'SQL, DMY'; ALTER ROLE app SET extra_float_digits = 0`)

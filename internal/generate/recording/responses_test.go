@@ -28,6 +28,13 @@ func TestResponsesAfterTheLastWriteAreAsserted(t *testing.T) {
 	}
 }
 
+func TestLastReadOfAVolatileFunctionIsNotOmitted(t *testing.T) {
+	t.Parallel()
+	b := newFixture(t).createBranch(t)
+	b.runPsql(laterWrite + `SELECT random(), id FROM accounts WHERE id = 1;`)
+	b.requireRemedy(2, "--omit 2")
+}
+
 func TestErrorMessageIsAsserted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

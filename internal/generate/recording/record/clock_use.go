@@ -2,7 +2,6 @@ package record
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -14,12 +13,14 @@ import (
 type clockUse struct {
 	schema     *Schema
 	readsClock bool
-	// storedTimes has the columns that it assigns from the clock. If storesUnknownTime, each column of writtenRelations can be one.
-	storedTimes       map[storedTime]bool
-	storesUnknownTime bool
-	// readColumns omits the plain columns of the statement's own result, which the file asserts.
-	readRelations, readColumns, writtenRelations map[string]bool
-	isVisited                                    map[clockVisit]bool
+	stores     map[clockStore]bool
+	// reads omits the plain columns of the statement's own result, which the file asserts.
+	reads                           map[columnRead]bool
+	readRelations, writtenRelations map[string]bool
+	mayTruncate                     bool
+	// clockVariables has the function and the name of each variable that is assigned the clock.
+	clockVariables map[[2]string]bool
+	isVisited      map[clockVisit]bool
 }
 
 // clockVisit identifies the visit of a function or a relation.
@@ -27,15 +28,6 @@ type clockVisit struct {
 	name  string
 	event int32
 	scope clockScope
-}
-
-// clockScope says what becomes of a clock reading in a part of a statement.
-type clockScope struct {
-	// target is the column that gets the value. Its zero value means that the value can reach any written column.
-	target      storedTime
-	isCondition bool
-	// triggerRelation is the relation of NEW in a trigger's function.
-	triggerRelation string
 }
 
 // The values of clockVisit.event. Those of writes are the bits of CreateTrigStmt.Events.
@@ -50,16 +42,18 @@ const (
 
 func (s *Schema) findClockUse(entry *Entry) *clockUse {
 	use := &clockUse{
-		schema: s, storedTimes: map[storedTime]bool{}, isVisited: map[clockVisit]bool{},
-		readRelations: map[string]bool{}, readColumns: map[string]bool{}, writtenRelations: map[string]bool{},
+		schema: s, stores: map[clockStore]bool{}, reads: map[columnRead]bool{}, isVisited: map[clockVisit]bool{},
+		readRelations: map[string]bool{}, writtenRelations: map[string]bool{}, clockVariables: map[[2]string]bool{},
 	}
 	root := parseEntry(entry)
-	// ORDER BY 1 and DISTINCT use the select list without naming its columns.
-	if query := root.GetSelectStmt(); query != nil && query.IntoClause == nil && query.DistinctClause == nil && query.SortClause == nil && query.GroupClause == nil {
-		clearPlainColumns(query.TargetList)
+	if query := root.GetSelectStmt(); query != nil && !usesSelectList(query) {
+		query.TargetList = removePlainColumns(query.TargetList)
 	}
-	if write, isWrite := syntax.Unwrap(root).(interface{ GetReturningList() []*pg.Node }); isWrite {
-		clearPlainColumns(write.GetReturningList())
+	if insert := root.GetInsertStmt(); insert != nil {
+		insert.ReturningList = removePlainColumns(insert.ReturningList)
+	}
+	if update := root.GetUpdateStmt(); update != nil {
+		update.ReturningList = removePlainColumns(update.ReturningList)
 	}
 	if definition := root.GetCreateFunctionStmt(); definition != nil {
 		_, name := syntax.SplitName(definition.Funcname)
@@ -70,35 +64,27 @@ func (s *Schema) findClockUse(entry *Entry) *clockUse {
 	return use
 }
 
-func clearPlainColumns(targets []*pg.Node) {
-	for _, node := range targets {
-		if target := node.GetResTarget(); target.Val.GetColumnRef() != nil {
-			target.Val = nil
-		}
-	}
+// usesSelectList reports whether query uses its output columns without naming their sources, as ORDER BY 1 and DISTINCT do.
+func usesSelectList(query *pg.SelectStmt) bool {
+	return query.IntoClause != nil || query.DistinctClause != nil || query.GroupClause != nil || slices.ContainsFunc(query.SortClause, func(node *pg.Node) bool {
+		reference := node.GetSortBy().Node.GetColumnRef()
+		_, name := syntax.SplitName(reference.GetFields())
+		return node.GetSortBy().Node.GetAConst() != nil ||
+			len(reference.GetFields()) == 1 && slices.ContainsFunc(query.TargetList, func(target *pg.Node) bool { return target.GetResTarget().Name == name })
+	})
 }
 
-func (u *clockUse) addClockReading(scope clockScope) {
-	u.readsClock = true
-	switch {
-	case scope.isCondition:
-	case scope.target == storedTime{}:
-		u.storesUnknownTime = true
-	default:
-		for _, relation := range u.listFamily(scope.target.relation) {
-			u.storedTimes[storedTime{relation, scope.target.column}] = true
-		}
-		// A view can give the column another name.
-		u.storesUnknownTime = u.storesUnknownTime || u.schema.code[codeKey{codeView, scope.target.relation}] != nil
-	}
+func removePlainColumns(targets []*pg.Node) []*pg.Node {
+	return slices.DeleteFunc(targets, func(target *pg.Node) bool { return target.GetResTarget().Val.GetColumnRef() != nil })
 }
 
 // addUnknownCode is for code that can read and write everything.
 func (u *clockUse) addUnknownCode() {
 	u.addClockReading(clockScope{})
 	u.readRelations[anyName] = true
-	u.readColumns[anyName] = true
+	u.reads[columnRead{column: anyName}] = true
 	u.writtenRelations[anyName] = true
+	u.mayTruncate = true
 }
 
 func (u *clockUse) listFamily(relation string) []string {
@@ -112,81 +98,50 @@ func (u *clockUse) markVisit(visit clockVisit) bool {
 	return isFirst
 }
 
+// addTree modifies root.
 func (u *clockUse) addTree(root any, scope clockScope) {
-	syntax.Walk(root, func(node any) bool {
-		u.addExpression(node, scope)
-		return !u.addStatement(node, scope)
-	})
+	syntax.Walk(root, func(node any) bool { return !u.addExpression(node, scope) && !u.addStatement(node, scope) })
 }
 
-func (u *clockUse) addExpression(node any, scope clockScope) {
-	switch node := node.(type) {
-	case *pg.ColumnRef:
-		if _, name := syntax.SplitName(node.Fields); node.Fields[len(node.Fields)-1].GetAStar() == nil {
-			u.readColumns[name] = true
-		}
-	case *pg.A_Indirection:
-		for _, field := range node.Indirection {
-			u.readColumns[field.GetString_().GetSval()] = true
-		}
-	case *pg.RangeVar:
-		u.addRead(node.Relname, scope)
-	case *pg.SQLValueFunction:
-		if node.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N {
-			u.addClockReading(scope)
-		}
-	case *pg.A_Const:
-		if text := strings.TrimSpace(node.GetSval().GetSval()); syntax.HasClockWord(text) && !strings.Contains(text, " ") {
-			u.addClockReading(scope)
-		}
-	case *pg.FuncCall:
-		_, name := syntax.SplitName(node.Funcname)
-		if slices.Contains(clockFunctions, name) {
-			u.addClockReading(scope)
-		}
-		u.addFunction(name, scope)
-	}
-}
-
-// addStatement reports whether it has added the descendants of node.
+// addStatement reports whether it has added the descendants of node. Otherwise it removes those that it has added.
 func (u *clockUse) addStatement(node any, scope clockScope) bool {
-	condition := clockScope{isCondition: true}
 	switch node := node.(type) {
 	case *pg.SelectStmt:
-		u.addTree(node.WhereClause, condition)
+		u.addTree(node.WhereClause, scope.asCondition())
 		node.WhereClause = nil
-		return false
 	case *pg.InsertStmt:
-		u.addInsert(node)
+		u.addInsert(node, scope)
+		return true
 	case *pg.UpdateStmt:
 		u.addWrite(node.Relation.Relname, eventUpdate)
-		u.addAssignments(node.Relation.Relname, node.TargetList)
-		u.addTree(node.WhereClause, condition)
-		node.TargetList, node.WhereClause = nil, nil
-		return false
+		u.addAssignments(node.Relation.Relname, node.TargetList, scope)
+		u.addTree(node.WhereClause, scope.asCondition())
+		node.TargetList = nil
+		node.WhereClause = nil
 	case *pg.DeleteStmt:
 		u.addWrite(node.Relation.Relname, eventDelete)
-		u.addTree(node.WhereClause, condition)
+		u.addTree(node.WhereClause, scope.asCondition())
 		node.WhereClause = nil
-		return false
 	case *pg.DoStmt:
 		body, _ := syntax.GetDoBlock(node)
 		procedure, err := syntax.ParseDoBlock(body)
-		u.addProcedure(procedure, err, scope)
+		u.addProcedure(procedure, err, clockScope{})
 	default:
 		u.addOtherWrite(node)
-		return false
 	}
-	return true
+	return false
 }
 
 func (u *clockUse) addOtherWrite(node any) {
 	switch node := node.(type) {
 	case *pg.MergeStmt:
 		u.addWrite(node.Relation.Relname, eventInsert|eventUpdate|eventDelete)
+		u.addDefaults(node.Relation.Relname, nil)
 	case *pg.CopyStmt:
 		u.addWrite(node.Relation.GetRelname(), eventInsert)
+		u.addDefaults(node.Relation.GetRelname(), nil)
 	case *pg.TruncateStmt:
+		u.mayTruncate = true
 		for _, relation := range node.Relations {
 			u.addWrite(relation.GetRangeVar().Relname, eventTruncate)
 		}
@@ -197,9 +152,21 @@ func (u *clockUse) addOtherWrite(node any) {
 	}
 }
 
-func (u *clockUse) addInsert(insert *pg.InsertStmt) {
+func isDefaultKeyword(node any) bool {
+	_, isDefault := node.(*pg.SetToDefault)
+	return isDefault
+}
+
+func (u *clockUse) addInsert(insert *pg.InsertStmt, scope clockScope) {
 	relation := insert.Relation.Relname
 	u.addWrite(relation, eventInsert)
+	supplied := []string{}
+	for _, column := range insert.Cols {
+		if !syntax.Contains(insert.SelectStmt, isDefaultKeyword) {
+			supplied = append(supplied, column.GetResTarget().Name)
+		}
+	}
+	u.addDefaults(relation, supplied)
 	columns := u.schema.listInsertedColumns(insert)
 	rows := listValuesRows(insert)
 	for _, row := range rows {
@@ -208,45 +175,62 @@ func (u *clockUse) addInsert(insert *pg.InsertStmt) {
 			if index < len(columns) && columns[index] != nil {
 				target.column = columns[index].name
 			}
-			u.addTree(value, clockScope{target: target})
+			u.addValue(value, scope.withTarget(target))
 		}
 	}
 	if rows == nil {
-		u.addTree(insert.SelectStmt, clockScope{target: storedTime{relation, anyName}})
+		u.addTree(insert.SelectStmt, scope.withTarget(storedTime{relation, anyName}))
 	}
-	if conflict := insert.OnConflictClause; conflict != nil {
-		u.addRead(relation, clockScope{isCondition: true})
-		for _, column := range u.schema.code[codeKey{codeUniqueColumn, relation}] {
-			u.readColumns[column.name] = true
-		}
-		if conflict.TargetList != nil {
-			u.addWrite(relation, eventUpdate)
-		}
-		u.addAssignments(relation, conflict.TargetList)
-		u.addTree(conflict.WhereClause, clockScope{isCondition: true})
+	if insert.OnConflictClause != nil {
+		u.addConflictClause(relation, insert.OnConflictClause, scope)
 	}
-	u.addTree(insert.WithClause.GetCtes(), clockScope{})
-	u.addTree(insert.ReturningList, clockScope{})
+	if len(insert.ReturningList) > 0 {
+		u.readRelations[relation] = true
+	}
+	u.addTree(insert.WithClause.GetCtes(), scope.withTarget(storedTime{}))
+	u.addTree(insert.ReturningList, scope.withTarget(storedTime{}))
 }
 
-func (u *clockUse) addAssignments(relation string, targets []*pg.Node) {
+func (u *clockUse) addConflictClause(relation string, conflict *pg.OnConflictClause, scope clockScope) {
+	u.addRead(relation, scope.asCondition())
+	for _, column := range u.schema.code[codeKey{codeUniqueColumn, relation}] {
+		u.reads[columnRead{relation: relation, column: column.name, isCondition: true}] = true
+	}
+	if conflict.TargetList != nil {
+		u.addWrite(relation, eventUpdate)
+	}
+	// EXCLUDED is a row of relation, whatever trigger encloses the statement.
+	syntax.Walk(conflict, func(node any) bool {
+		if reference, isReference := node.(*pg.ColumnRef); isReference && len(reference.Fields) == 2 && reference.Fields[0].GetString_().GetSval() == "excluded" {
+			reference.Fields = reference.Fields[1:]
+		}
+		return true
+	})
+	u.addAssignments(relation, conflict.TargetList, scope)
+	u.addTree(conflict.WhereClause, scope.asCondition())
+}
+
+func (u *clockUse) addAssignments(relation string, targets []*pg.Node, scope clockScope) {
 	for _, node := range targets {
-		scope := clockScope{target: storedTime{relation, node.GetResTarget().Name}}
-		if syntax.Contains(node, func(node any) bool { _, isDefault := node.(*pg.SetToDefault); return isDefault }) {
-			u.addDefaults(relation)
+		if syntax.Contains(node, isDefaultKeyword) {
+			u.addDefaults(relation, nil)
 		}
-		u.addTree(node, scope)
+		u.addValue(node.GetResTarget().Val, scope.withTarget(storedTime{relation, node.GetResTarget().Name}))
 	}
 }
 
-func (u *clockUse) addDefaults(relation string) {
+// addDefaults adds those of the columns of relation that are not in supplied, which is nil unless the statement is an INSERT.
+func (u *clockUse) addDefaults(relation string, supplied []string) {
 	for _, code := range u.schema.code[codeKey{codeDefault, relation}] {
-		u.addTree(parseStatement(code.sql), clockScope{target: storedTime{relation, code.name}})
+		if !slices.Contains(supplied, code.name) {
+			u.addTree(parseStatement(code.sql), clockScope{target: storedTime{relation, code.name}, isInsertDefault: supplied != nil})
+		}
 	}
 }
 
 func (u *clockUse) addRead(relation string, scope clockScope) {
 	u.readRelations[relation] = true
+	scope = clockScope{target: scope.target, isCondition: scope.isCondition}
 	if u.markVisit(clockVisit{relation, eventRead, scope}) {
 		for _, code := range slices.Concat(u.schema.code[codeKey{codeView, relation}], u.schema.code[codeKey{codePolicy, relation}]) {
 			u.addTree(parseStatement(code.sql), scope)
@@ -261,9 +245,6 @@ func (u *clockUse) addWrite(relation string, events int32) {
 	for _, relative := range u.listFamily(relation) {
 		u.writtenRelations[relative] = true
 	}
-	if events&eventInsert != 0 {
-		u.addDefaults(relation)
-	}
 	for _, code := range u.schema.code[codeKey{codeTrigger, relation}] {
 		u.addTrigger(relation, parseStatement(code.sql).GetCreateTrigStmt(), events)
 	}
@@ -273,6 +254,7 @@ func (u *clockUse) addWrite(relation string, events int32) {
 	for _, view := range u.schema.code[codeKey{codeView, relation}] {
 		for _, baseRelation := range Analyze(view.sql).Relations {
 			u.addWrite(baseRelation, events)
+			u.addDefaults(baseRelation, nil)
 		}
 	}
 	for _, child := range u.schema.code[codeKey{codeChild, relation}] {
@@ -281,6 +263,7 @@ func (u *clockUse) addWrite(relation string, events int32) {
 	for _, child := range u.schema.code[codeKey{codeCascade, relation}] {
 		if events != eventInsert {
 			u.addWrite(child.name, events&^eventInsert|eventUpdate)
+			u.readRelations[child.name] = true
 		}
 	}
 }
@@ -293,21 +276,24 @@ func (u *clockUse) addTrigger(relation string, trigger *pg.CreateTrigStmt, event
 	if trigger.Events&events == 0 {
 		return
 	}
-	u.addTree(trigger.WhenClause, clockScope{isCondition: true})
 	_, name := syntax.SplitName(trigger.Funcname)
-	scope := clockScope{triggerRelation: relation}
-	u.addFunction(name, scope)
+	scope := clockScope{function: name, rowRelation: relation}
+	u.addTree(trigger.WhenClause, scope.asCondition())
+	if trigger.TransitionRels != nil {
+		u.readRelations[relation] = true
+	}
+	u.addFunction(name, relation)
 	if translation := syntax.TranslateContribTrigger(name, syntax.GetNames(trigger.Args)); translation != "" {
 		u.addDefinition(translation, scope)
 	}
 }
 
-func (u *clockUse) addFunction(name string, scope clockScope) {
+// addFunction adds the functions with this name. Their results can reach any column. rowRelation is "" unless a trigger calls them.
+func (u *clockUse) addFunction(name, rowRelation string) {
 	if u.schema.code[codeKey{codeOpaqueFunction, name}] != nil {
 		u.addUnknownCode()
 	}
-	// A function can both return its reading and store it.
-	scope = clockScope{triggerRelation: scope.triggerRelation}
+	scope := clockScope{function: name, rowRelation: rowRelation}
 	if u.markVisit(clockVisit{name, eventCall, scope}) {
 		for _, code := range u.schema.code[codeKey{codeFunction, name}] {
 			u.addDefinition(code.sql, scope)
@@ -316,29 +302,7 @@ func (u *clockUse) addFunction(name string, scope clockScope) {
 }
 
 func (u *clockUse) addDefinition(sql string, scope clockScope) {
-	definition := parseStatement(sql).GetCreateFunctionStmt()
-	if definition == nil {
-		u.addUnknownCode()
-		return
-	}
-	u.addTree(definition.Parameters, clockScope{})
-	procedure, err := syntax.ParseFunction(sql, definition)
-	if err != nil {
-		procedure, err = syntax.ParseFunctionWithRowTypes(sql, definition)
-	}
+	u.addTree(parseStatement(sql).GetCreateFunctionStmt().GetParameters(), scope)
+	procedure, err := parseFunction(sql)
 	u.addProcedure(procedure, err, scope)
-}
-
-func (u *clockUse) addProcedure(procedure *syntax.Procedure, parseError error, scope clockScope) {
-	if parseError != nil || procedure.HasDynamicSQL {
-		u.addUnknownCode()
-		return
-	}
-	for _, fragment := range procedure.Fragments {
-		fragmentScope := clockScope{}
-		if column, isField := strings.CutPrefix(fragment.Target, "new."); isField && scope.triggerRelation != "" {
-			fragmentScope.target = storedTime{scope.triggerRelation, column}
-		}
-		u.addTree(fragment.Node, fragmentScope)
-	}
 }

@@ -28,8 +28,8 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 		mayWrite, _ := schema.classifyCall(node)
 		return mayWrite
 	})
-	// The write log has nothing for TRUNCATE, which any procedural code can run.
-	mayTruncate := callsVolatileFunction || root.GetTruncateStmt() != nil || root.GetDoStmt() != nil
+	// The write log has nothing for TRUNCATE, which functions and triggers can run too.
+	mayTruncate := schema.findClockUse(entry).mayTruncate
 	for _, name := range names {
 		u.deletedColumns[name] = u.deletedColumns[name] || mayTruncate || hasWrite(entry, writelog.DeletePrefix, name)
 	}

@@ -35,29 +35,20 @@ func (h *clockHistory) addEntry(entry *Entry, schema *Schema) error {
 	if use.readsClock {
 		maps.Copy(h.outdated, h.committed)
 	}
-	usedOutdated := use.selectUsedTimes(h.outdated)
 	var err error
-	if len(usedOutdated) > 0 {
-		used := slices.MinFunc(usedOutdated, func(first, second storedTime) int { return strings.Compare(first.String(), second.String()) })
-		err = fmt.Errorf("it can use a time that statement %d stored in %s, and a later transaction has read the clock, but the file is one transaction "+
-			"with one now(); repeat the work in one transaction on a new branch", h.outdated[used], used)
-	}
-	if !entry.IsCommittedWrite() {
-		return err
-	}
-	// A statement that uses a stored time can copy it to any column that it writes.
-	copiesCommitted := len(use.selectUsedTimes(h.committed)) > 0
-	copiesOpen := len(use.selectUsedTimes(h.open)) > 0
-	for relation := range use.writtenRelations {
-		if copiesCommitted {
-			h.committed[storedTime{relation, anyName}] = entry.Number
-		}
-		if copiesOpen || use.storesUnknownTime {
-			h.open[storedTime{relation, anyName}] = entry.Number
+	for _, stored := range slices.SortedFunc(maps.Keys(h.outdated), func(first, second storedTime) int { return strings.Compare(first.String(), second.String()) }) {
+		if err == nil && use.usesTime(stored) {
+			err = fmt.Errorf("it can use a time that statement %d stored in %s, and a later transaction has read the clock, but the file is one transaction "+
+				"with one now(); repeat the work in one transaction on a new branch", h.outdated[stored], stored)
 		}
 	}
-	for stored := range use.storedTimes {
-		h.open[stored] = entry.Number
+	if entry.IsCommittedWrite() {
+		for store := range use.stores {
+			use.addStoredTime(h.open, store.target, entry.Number)
+		}
+		for _, times := range []map[storedTime]int{h.open, h.committed, h.outdated} {
+			use.addCopies(times, entry.Number)
+		}
 	}
 	return err
 }
@@ -78,15 +69,77 @@ func (t storedTime) String() string {
 	return t.relation + "." + t.column
 }
 
-// selectUsedTimes returns those of times that the statement can read.
-func (u *clockUse) selectUsedTimes(times map[storedTime]int) (used []storedTime) {
-	hasName := func(names map[string]bool, name string) bool {
-		return names[name] || names[anyName] || name == anyName && len(names) > 0
+// addStoredTime adds target to times under each of its names. The zero target is every written column.
+func (u *clockUse) addStoredTime(times map[storedTime]int, target storedTime, number int) {
+	// A view can give the column another name.
+	if target == (storedTime{}) || u.schema.code[codeKey{codeView, target.relation}] != nil {
+		for relation := range u.writtenRelations {
+			times[storedTime{relation, anyName}] = number
+		}
+		return
 	}
-	for stored := range times {
-		if hasName(u.readRelations, stored.relation) && hasName(u.readColumns, stored.column) {
-			used = append(used, stored)
+	for _, relation := range u.listFamily(target.relation) {
+		times[storedTime{relation, target.column}] = number
+		for _, generated := range u.schema.code[codeKey{codeGenerated, relation}] {
+			if slices.Contains(listColumnReferences(parseStatement(generated.sql)), target.column) {
+				times[storedTime{relation, generated.name}] = number
+			}
 		}
 	}
-	return used
+}
+
+// addCopies adds to times each column to which the statement can copy one of them, in any number of steps.
+func (u *clockUse) addCopies(times map[storedTime]int, number int) {
+	for count := -1; count < len(times); {
+		count = len(times)
+		for read := range u.reads {
+			isSource := func(stored storedTime) bool { return u.canRead(read, stored) }
+			if !read.isCondition && read.target != (storedTime{read.relation, read.column}) && slices.ContainsFunc(slices.Collect(maps.Keys(times)), isSource) {
+				u.addStoredTime(times, read.target, number)
+			}
+		}
+	}
+}
+
+func matchesName(first, second string) bool {
+	return first == second || first == anyName || second == anyName
+}
+
+func (u *clockUse) readsRelation(relation string) bool {
+	return u.readRelations[relation] || u.readRelations[anyName] || relation == anyName && len(u.readRelations) > 0
+}
+
+func (u *clockUse) canRead(read columnRead, stored storedTime) bool {
+	if read.relation != "" {
+		return matchesName(read.relation, stored.relation) && matchesName(read.column, stored.column)
+	}
+	return u.readsRelation(stored.relation) && matchesName(read.column, stored.column)
+}
+
+// usesTime reports whether the statement can compute or decide something from an earlier statement's time in stored.
+func (u *clockUse) usesTime(stored storedTime) bool {
+	for read := range u.reads {
+		if !read.isCopy && u.readsRelation(stored.relation) && u.canRead(read, stored) && (read.changeTestFunction == "" || u.canAssignTime(read)) {
+			return true
+		}
+	}
+	return false
+}
+
+// canAssignTime reports whether code outside the function of read, which compares NEW and OLD, can give that column a time. Otherwise both are equal.
+func (u *clockUse) canAssignTime(read columnRead) bool {
+	isTarget := func(target storedTime) bool {
+		return target == storedTime{} || matchesName(target.relation, read.relation) && matchesName(target.column, read.column)
+	}
+	for store := range u.stores {
+		if !store.isInsertDefault && store.function != read.changeTestFunction && isTarget(store.target) {
+			return true
+		}
+	}
+	for other := range u.reads {
+		if other.target == (storedTime{read.relation, read.column}) {
+			return true
+		}
+	}
+	return false
 }

@@ -2,11 +2,13 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
 // The kinds of storedCode.
@@ -19,6 +21,7 @@ const (
 	codeTrigger        = "trigger"
 	codePolicy         = "policy"
 	codeDefault        = "default"
+	codeGenerated      = "generated"
 	codeUniqueColumn   = "unique column"
 	// codeParent and codeChild name a relation's direct parent or child, by inheritance or partitioning.
 	codeParent = "parent"
@@ -46,9 +49,9 @@ const storedCodeQuery = `
 	UNION ALL SELECT 'trigger', relname, '', pg_get_triggerdef(t.oid) FROM pg_trigger t JOIN relations r ON r.oid = tgrelid
 	WHERE NOT tgisinternal AND NOT starts_with(tgname, 'pgland_')
 	UNION ALL SELECT 'policy', relname, '', 'SELECT WHERE ' || pg_get_expr(polqual, polrelid) FROM pg_policy JOIN relations r ON r.oid = polrelid WHERE polqual IS NOT NULL
-	UNION ALL SELECT 'default', relname, attname::text, 'SELECT ' || coalesce(pg_get_expr(adbin, adrelid), typdefault)
+	UNION ALL SELECT CASE attgenerated WHEN '' THEN 'default' ELSE 'generated' END, relname, attname::text, 'SELECT ' || coalesce(pg_get_expr(adbin, adrelid), typdefault)
 	FROM pg_attribute JOIN relations r ON r.oid = attrelid JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-	WHERE adbin IS NOT NULL AND attgenerated = '' OR adbin IS NULL AND typdefaultbin IS NOT NULL
+	WHERE adbin IS NOT NULL OR typdefaultbin IS NOT NULL
 	UNION ALL SELECT 'unique column', relname, attname::text, ''
 	FROM pg_index JOIN relations r ON r.oid = indrelid JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indisunique OR indisexclusion
 	UNION ALL SELECT kind, owner, name, '' FROM pg_inherits JOIN relations c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent,
@@ -69,6 +72,19 @@ func loadStoredCode(ctx context.Context, database catalog.Querier) (map[codeKey]
 		return nil, fmt.Errorf("read the functions, views and triggers: %w", err)
 	}
 	return loaded, nil
+}
+
+// parseFunction returns the body of the function that sql creates.
+func parseFunction(sql string) (*syntax.Procedure, error) {
+	definition := parseStatement(sql).GetCreateFunctionStmt()
+	if definition == nil {
+		return nil, errors.New("the definition of a function cannot be parsed")
+	}
+	procedure, err := syntax.ParseFunction(sql, definition)
+	if err != nil {
+		return syntax.ParseFunctionWithRowTypes(sql, definition)
+	}
+	return procedure, nil
 }
 
 // listRelatives returns relation, followed by its descendants for codeChild, or by its ancestors for codeParent.
