@@ -10,6 +10,10 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
+const listFunctionSourcesSQL = `
+	SELECT pgland.escape_text(proname), pgland.escape_text(coalesce(pg_get_function_sqlbody(p.oid), prosrc)) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+	WHERE pgland.is_user_schema(nspname) AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`
+
 const divisionHint = "Write COMMIT between them to accept that gap, with a BEGIN after it if the file has a later COMMIT. Or reorder them: " +
 	"new objects and their rows first, then triggers and defaults, then the backfill of the new columns, and then constraints and indexes."
 

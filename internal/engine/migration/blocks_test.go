@@ -45,8 +45,10 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"replaced default":            {"ALTER TABLE events ADD status text NOT NULL DEFAULT 'new';\nUPDATE events SET status = 'pending';\nALTER TABLE events ALTER status SET DEFAULT 'pending';", 4, 5},
 		"trigger and constants":       {"CREATE TABLE rates (fee int);\n" + newTriggerSQL + "\nINSERT INTO rates VALUES (7);", 4, 5},
 		"suspended key and a trigger": {"ALTER TABLE accounts DROP CONSTRAINT own_plan;\nUPDATE accounts SET plan_id = 2;\nALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;", 3, 4},
-		"rule before default":         {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
-		"build after a rename":        {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
+		"counter and backfill": {"ALTER TABLE plans ADD use_count int; CREATE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET use_count = coalesce(use_count, 0) + 1; RETURN NULL; END';\n" +
+			"CREATE TRIGGER count_use AFTER INSERT ON accounts EXECUTE FUNCTION count_use();\nUPDATE plans SET use_count = 50 WHERE use_count IS NULL;", 4, 5},
+		"rule before default":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -96,6 +98,11 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		{`CREATE TABLE schema_migrations (version text); BEGIN; ALTER TABLE accounts ALTER level_id DROP NOT NULL; ALTER TABLE accounts RENAME note TO remark;
 		  INSERT INTO schema_migrations VALUES ('1'); COMMIT;`, 2},
 		{`ALTER TABLE accounts ALTER balance DROP NOT NULL, ALTER balance SET DEFAULT 0, ALTER kind SET NOT NULL;`, 1},
+		{`CREATE DOMAIN plan_count AS int DEFAULT count_plans(); BEGIN; CREATE OR REPLACE VIEW plan_names AS SELECT name FROM plans; COMMIT;`, 2},
+		{`BEGIN; CREATE OR REPLACE VIEW plan_names AS SELECT name FROM plans WHERE id = 0; ALTER TABLE ranks ADD later_count plan_count; COMMIT;`, 1},
+		{`BEGIN; ALTER TABLE plans ADD code text;
+		  CREATE FUNCTION set_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.code IS NULL THEN NEW.code := upper(NEW.name); END IF; RETURN NEW; END';
+		  CREATE TRIGGER set_code BEFORE INSERT ON plans FOR EACH ROW EXECUTE FUNCTION set_code(); UPDATE plans SET code = upper(name) WHERE code IS NULL; COMMIT;`, 3},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)

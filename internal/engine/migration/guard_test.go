@@ -137,3 +137,13 @@ func TestFunctionCannotChangeWhatALaterStatementOfItsFenceMeans(t *testing.T) {
 	f.primary.Exec(t, `INSERT INTO plans VALUES (3)`)
 	require.Contains(t, requireRefusal(t, f.lander.Land(t.Context(), f.newRequest(step)), model.ReasonUnsupported).Message, "changes a setting")
 }
+
+func TestIndexIsRefusedIfARangeFunctionCanCallAVolatileOne(t *testing.T) {
+	f := newFixture(t)
+	runPsql(t, f.branch, `
+		CREATE FUNCTION write_log() RETURNS float8 LANGUAGE plpgsql AS 'BEGIN DELETE FROM public.events; RETURN 0; END';
+		CREATE FUNCTION get_distance(int, int) RETURNS float8 IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN write_log(); END';
+		CREATE TYPE seats AS RANGE (subtype = int, subtype_diff = get_distance);
+		CREATE TABLE bookings (seats seats)`)
+	require.Contains(t, requireRefusal(t, f.rehearseMigration(`CREATE INDEX ON bookings USING gist (seats)`), model.ReasonUnsupported).Message, "write_log")
+}

@@ -131,6 +131,12 @@ func (r *Rehearser) applyGroup(ctx context.Context, current *session, statements
 	if difference != "" {
 		return nil, explainArrangement(newStatementRefusal(statements[0], errors.New("its online steps give another schema: "+difference)), steps)
 	}
+	if statements[0].IsInBlock {
+		r.getBlock(statements[0].TransactionNumber).Functions, err = queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.FunctionSource], listFunctionSourcesSQL)
+		if err != nil {
+			return nil, err
+		}
+	}
 	for index, observation := range observations {
 		err = r.trackTables(ctx, current, observation, actual)
 		if err == nil {

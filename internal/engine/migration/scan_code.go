@@ -16,7 +16,8 @@ import (
 // operator of the application, and every domain's constraints if $3 is true. problem is empty for code that only computes a value.
 const listReachableCodeSQL = `
 	WITH functions AS (
-	  SELECT p.*, lanname, p.oid < 16384 OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e') AS is_installed
+	  SELECT p.*, lanname, p.oid < 16384 OR lanname IN ('c', 'internal') AND prokind = 'f'
+	    OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e') AS is_installed
 	  FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 	  WHERE proname = ANY ($2::name[]) OR p.oid IN (
 	    SELECT castfunc FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = c.oid AND deptype = 'e')
@@ -50,8 +51,17 @@ type reachableCode struct {
 // findUnprovenScanCode is findUnprovenCode for the scans of build. A literal gets the type of a column, whose input can check a domain.
 func findUnprovenScanCode(ctx context.Context, current *session, build schemastep.Build) (problem string, err error) {
 	texts := build.ListEvaluatedSQL()
-	tableOIDs, err := current.resolveTables(ctx, build.Table)
+	// An index or a comparison calls these without any name.
+	supportCalls, err := queryCatalog(ctx, current, pgx.RowTo[string], `
+		SELECT quote_ident(proname) || '()' FROM pg_proc p
+		WHERE oid >= 16384 AND oid IN (SELECT rngsubdiff FROM pg_range UNION ALL SELECT rngcanonical FROM pg_range UNION ALL SELECT amproc FROM pg_amproc)
+		  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`)
+	texts = slices.Concat(texts, supportCalls)
 	if err != nil || len(texts) == 0 {
+		return "", err
+	}
+	tableOIDs, err := current.resolveTables(ctx, build.Table)
+	if err != nil {
 		return "", err
 	}
 	typeNames, err := queryCatalog(ctx, current, pgx.RowTo[string], `

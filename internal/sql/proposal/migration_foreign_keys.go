@@ -44,8 +44,7 @@ func (p *fileParser) postponeForeignKeyDrops() {
 	sections := p.migration.Sections
 	for index := range len(sections) - 1 {
 		current, next := &sections[index], &sections[index+1]
-		for start := len(current.SchemaStatements) - 1; start >= 0; start-- {
-			drop := current.SchemaStatements[start]
+		for start, drop := range slices.Backward(slices.Clone(current.SchemaStatements)) {
 			dropped := findConstraintCommand(drop, false)
 			if dropped.name == "" || index > 0 && len(current.SchemaStatements) == 1 {
 				continue

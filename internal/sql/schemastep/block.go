@@ -54,8 +54,11 @@ type DataStatement struct {
 type Block struct {
 	// Start precedes the first schema statement, and current follows the last one so far.
 	Start, current []Object
-	behaviorLine   int
-	viewLine       int
+	// Functions is from the same time as current. behaviorNames are in the steps of behaviorLine and later ones of its kind.
+	Functions     []FunctionSource
+	behaviorNames []string
+	behaviorLine  int
+	viewLine      int
 	// statefulDefaultLine is that of a default with [defaultChange.usesState].
 	statefulDefaultLine int
 	coreLine            int
@@ -147,6 +150,8 @@ func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool,
 		return &DivisionError{liveLine, statement.Line, "a customer's write between them could use a table or a sequence that is not filled yet"}
 	case b.viewLine > 0 || b.behaviorLine > 0 && !fillsOnlyNewColumns:
 		return &DivisionError{cmp.Or(b.viewLine, b.behaviorLine), statement.Line, bothEffectsCause}
+	case b.behaviorLine > 0 && b.isReadByCode(slices.Concat(statement.AssignedColumns, statement.FilledColumns)):
+		return &DivisionError{b.behaviorLine, statement.Line, "a customer's write between them could read a column that is not filled yet"}
 	case writesExisting && !isBackfill && earlierDataLine > 0:
 		return &DivisionError{earlierDataLine, statement.Line, missedWriteCause}
 	}
@@ -178,6 +183,7 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 	for _, step := range steps {
 		if step.effect.kind == effectBehavior {
 			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
+			b.behaviorNames = append(b.behaviorNames, step.effect.usedNames...)
 		}
 		if step.effect.startsCore() && step.effect.kind != effectDefault {
 			b.coreLine = cmp.Or(b.coreLine, step.Line)

@@ -72,6 +72,16 @@ func usesState(expression *pg.Node) bool {
 	})
 }
 
+// hasLiteralDefault is false for a column that gets its domain's default.
+func hasLiteralDefault(column *pg.ColumnDef) bool {
+	return slices.ContainsFunc(column.Constraints, func(node *pg.Node) bool {
+		value := node.GetConstraint().RawExpr
+		_, function := syntax.SplitName(value.GetFuncCall().GetFuncname())
+		isLiteral := value.GetAConst() != nil || value.GetTypeCast().GetArg().GetAConst().GetSval() != nil || value.GetSqlvalueFunction() != nil || function == "now"
+		return node.GetConstraint().Contype == pg.ConstrType_CONSTR_DEFAULT && isLiteral
+	})
+}
+
 // startsCore reports whether the later steps of a block must commit with this one.
 func (e effect) startsCore() bool { return e.kind >= effectRemoval }
 
@@ -203,7 +213,7 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname
 			result.createdNames = append(result.createdNames, name)
-			if slices.ContainsFunc(command.Def.GetColumnDef().Constraints, usesState) {
+			if added, _ := find(p.After, name, true); added.MissingValue != "" && !hasLiteralDefault(command.Def.GetColumnDef()) {
 				result.kind = max(result.kind, effectAdjustment) // The value of the existing rows can depend on an earlier statement.
 			}
 			earlier, _ := find(p.Before, name, true)
