@@ -166,10 +166,12 @@ func (g *generator) generateImmutableRead(prefix string) Case {
 // generateIdentityInsert appends to a table with two identity columns under the locks of accounts.
 // Each account is a batch, in which the landing's row must have the greatest SerialColumn.
 func (*generator) generateIdentityInsert(prefix string) Case {
+	// A range lies further ahead of a high value, so that the customers do not reach it.
+	const identityType = "integer GENERATED ALWAYS AS IDENTITY (START WITH 1000000)"
 	insert := fmt.Sprintf("INSERT INTO %s_events (%s, %s) ", prefix, BatchColumn, SortKeyColumn)
 	generated := Case{
-		Setup: []string{fmt.Sprintf("CREATE TABLE %s_events (%s integer GENERATED ALWAYS AS IDENTITY, %s integer GENERATED ALWAYS AS IDENTITY, %s integer, %s integer)",
-			prefix, RandomColumn, SerialColumn, BatchColumn, SortKeyColumn)},
+		Setup: []string{fmt.Sprintf("CREATE TABLE %[1]s_events (%[2]s %[6]s, %[3]s %[6]s, %[4]s integer, %[5]s integer)",
+			prefix, RandomColumn, SerialColumn, BatchColumn, SortKeyColumn, identityType), insert + "VALUES (0, 0)"},
 		Statements: formatStatements(prefix, "UPDATE %[1]s_entries SET amount = amount + 1", insert+"SELECT number, 2 FROM %[1]s_accounts"),
 		SlowSteps:  map[int]bool{1: false},
 		FastSteps:  []int{0},
