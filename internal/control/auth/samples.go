@@ -52,6 +52,16 @@ func describeHiddenDetails(role, table string) string {
 	return fmt.Sprintf("the details are hidden, because role %q cannot read every row of %s", role, table)
 }
 
+// findRehearsedTable returns the zero value unless the rehearsal of proposal has written the table.
+func findRehearsedTable(proposal *model.Proposal, qualifiedName string) model.TableResult {
+	for index := 0; proposal.Rehearsal != nil && index < len(proposal.Rehearsal.Result.Tables); index++ {
+		if table := proposal.Rehearsal.Result.Tables[index]; table.Table == qualifiedName {
+			return table
+		}
+	}
+	return model.TableResult{}
+}
+
 // listRemovals returns, by the table's qualified name, functions that remove its unreadable values from proposal:
 // those of the verdict's result for StageLanding, and all others for StageRehearsal. A refusal can quote the first rehearsal.
 func listRemovals(proposal *model.Proposal, stage model.Stage, viewerRole string) map[string][]func(TableAccess) {
@@ -60,8 +70,11 @@ func listRemovals(proposal *model.Proposal, stage model.Stage, viewerRole string
 		if table == "" || valueCount == 0 {
 			return
 		}
+		// A key or a message can quote a column that has since been dropped. filterSamples modifies these slices.
+		stored := findRehearsedTable(proposal, table)
+		columns, numbers := slices.Clone(stored.Columns), slices.Clone(stored.ColumnNumbers)
 		removals[table] = append(removals[table], func(access TableAccess) {
-			if !access.IsComplete {
+			if !access.IsComplete || len(access.ListHiddenColumns(columns, numbers)) > 0 {
 				removeValues()
 			}
 		})

@@ -152,12 +152,13 @@ func TestReaderOfAWholeTableSeesNoValueOfADroppedColumn(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)
 			f.Exec(t, `SET ROLE app; CREATE TABLE cards (id int, card text)`)
-			id := f.storeVerdict(t, nil)
+			id := f.storeVerdict(t, &model.Refusal{Reason: model.ReasonOverwrite, Table: "public.cards", Keys: []string{"id=1"}, Message: "card is 4242"})
 			f.Exec(t, `UPDATE pgland.rehearsals SET report = jsonb_set(report - 'database_identity', '{result,tables,0}',
 				report #> '{result,tables,0}' || '{"table": "public.cards", "columns": ["id", "card"], "column_numbers": [1, 2]}');`+test.sql)
 			proposal, err := f.client.GetProposal(t.Context(), id)
 			require.NoError(t, err)
 			assert.Equal(t, test.isVisible, proposal.Rehearsal.Result.Tables[0].Samples[0].Before["card"] != nil)
+			assert.Equal(t, test.isVisible, proposal.Verdict.Refusal.Message == "card is 4242", proposal.Verdict.Refusal.Message)
 		})
 	}
 }
