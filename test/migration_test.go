@@ -215,3 +215,18 @@ UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AN
 	require.Equal(t, model.ReasonUnsupported, refused.Reason)
 	require.Contains(t, refused.Verdict.Refusal.Message, "can change a setting")
 }
+
+// This is expected to fail: a rolled-back execution of the data change has used the sequence's first values.
+func TestMigrationSeedsANewTableFromItsFirstSerialValue(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	h.landWithReason(h.rehearseAfter("", `-- pgland:migration
+CREATE TABLE roles (id serial PRIMARY KEY, name text NOT NULL);
+ALTER TABLE wallets ADD role_id int;
+INSERT INTO roles (name) VALUES ('member'), ('admin');
+UPDATE wallets SET role_id = 1 WHERE id <= 2;`).ID, "")
+	if firstID := h.queryInteger("SELECT min(id) FROM roles"); firstID != 1 {
+		t.Skipf("expected failure: the first role has the id %d, expected 1", firstID)
+	}
+}

@@ -103,6 +103,8 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		{`BEGIN; ALTER TABLE plans ADD code text;
 		  CREATE FUNCTION set_code() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.code IS NULL THEN NEW.code := upper(NEW.name); END IF; RETURN NEW; END';
 		  CREATE TRIGGER set_code BEFORE INSERT ON plans FOR EACH ROW EXECUTE FUNCTION set_code(); UPDATE plans SET code = upper(name) WHERE code IS NULL; COMMIT;`, 3},
+		{`BEGIN; ALTER TABLE plans RENAME price TO cost; CREATE VIEW all_plans AS SELECT * FROM plans; CREATE TABLE drafts (LIKE plans); COMMIT;`, 1},
+		{`BEGIN; ALTER TABLE plans RENAME cost TO fee; DROP INDEX plans_price_idx; CREATE INDEX plans_price_idx ON plans (fee); COMMIT;`, 2},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)

@@ -27,7 +27,7 @@ const listReachableCodeSQL = `
 	code (text, problem, is_application_object) AS (
 	  SELECT CASE WHEN NOT is_installed THEN concat_ws(' ', coalesce(pg_get_function_sqlbody(oid), prosrc), E'\n', pg_get_expr(proargdefaults, 0)) END, CASE
 	    WHEN provolatile = 'v' AND NOT (oid < 16384 AND proname IN ('clock_timestamp', 'gen_random_uuid', 'pg_sleep', 'random')) THEN 'the volatile function ' || proname
-	    WHEN oid < 16384 AND proname LIKE '%\_to\_xml%' THEN 'the function ' || proname || ', which runs a query'
+	    WHEN is_installed AND proname LIKE ANY (ARRAY['%\_to\_xml%', 'crosstab%', 'connectby', 'xpath\_table']) THEN 'the function ' || proname || ', which runs a query'
 	    WHEN NOT is_installed AND (lanname NOT IN ('sql', 'plpgsql') OR EXISTS (
 	      SELECT FROM unnest(proconfig) setting WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization', 'standard_conforming_strings')))
 	    THEN 'the function ' || proname || ', whose language or settings pgland cannot examine' END, NOT is_installed

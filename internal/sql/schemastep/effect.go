@@ -125,8 +125,8 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 	if tree.GetCommentStmt() != nil {
 		return effect{kind: effectComment}
 	}
-	// A statement without a recorded effect can depend on an earlier one.
-	if len(p.listAdded()) == 0 || p.statement.CanEvaluateCall() {
+	// These can depend on an earlier statement whose objects they do not name.
+	if len(p.listAdded()) == 0 || p.statement.CanEvaluateCall() || copiesColumns(tree) || tree.GetViewStmt() != nil || len(tree.GetCreateStmt().GetInhRelations()) > 0 {
 		result.kind = effectAdjustment
 	}
 	result.isRename = tree.GetRenameStmt() != nil

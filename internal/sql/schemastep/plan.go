@@ -79,20 +79,25 @@ func (p *planner) listCompleteNames(tree *pg.Node, step Step) (names []string) {
 		_, name := syntax.SplitName(function.Funcname)
 		names = append(names, name)
 	}
-	copiesColumns := syntax.Contains(tree, func(node any) bool {
+	isCopy := copiesColumns(tree)
+	syntax.Walk(tree, func(node any) bool {
+		if relation, isRelation := node.(*pg.RangeVar); isRelation && isCopy {
+			names = append(names, relation.Relname)
+		}
+		return true
+	})
+	return names
+}
+
+// copiesColumns reports whether tree uses columns of another relation without naming them.
+func copiesColumns(tree *pg.Node) bool {
+	return syntax.Contains(tree, func(node any) bool {
 		switch node.(type) {
 		case *pg.TableLikeClause, *pg.A_Star:
 			return true
 		}
 		return false
 	})
-	syntax.Walk(tree, func(node any) bool {
-		if relation, isRelation := node.(*pg.RangeVar); isRelation && copiesColumns {
-			names = append(names, relation.Relname)
-		}
-		return true
-	})
-	return names
 }
 
 // FormatReference returns statement in a form that can run in a transaction block, and has the same result.
