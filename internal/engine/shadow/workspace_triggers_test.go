@@ -69,6 +69,14 @@ func TestHandlerThatCanCatchAnErrorOfStagingIsDeclined(t *testing.T) {
 		CREATE FUNCTION add_marker() RETURNS trigger LANGUAGE plpgsql AS
 		  $$BEGIN INSERT INTO markers VALUES (NEW.id); RETURN NULL; EXCEPTION WHEN unique_violation THEN RETURN NULL; END$$;
 		CREATE TRIGGER add_marker AFTER UPDATE OF visits ON customers FOR EACH ROW EXECUTE FUNCTION add_marker();
+		CREATE FUNCTION catch_beside_read(key int) RETURNS int LANGUAGE plpgsql AS
+		  $$BEGIN BEGIN key := key / (key % 2); EXCEPTION WHEN OTHERS THEN NULL; END; RETURN get_risk(key); END$$;
+		CREATE FUNCTION catch_declaration(key int) RETURNS int LANGUAGE plpgsql AS
+		  $$BEGIN DECLARE risk int := get_risk(key); BEGIN RETURN risk; END; EXCEPTION WHEN OTHERS THEN RETURN 0; END$$;
+		CREATE FUNCTION audit_actor() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE actor bigint; BEGIN
+		  BEGIN actor := current_setting('app.user_id'); EXCEPTION WHEN undefined_object THEN actor := 0; END;
+		  INSERT INTO audit_log (account_id, balance) VALUES (NEW.id, actor); RETURN NULL; END$$;
+		CREATE TRIGGER audit_actor AFTER UPDATE OF risk ON customers FOR EACH ROW EXECUTE FUNCTION audit_actor();
 		CREATE FUNCTION read_risk() RETURNS trigger LANGUAGE plpgsql AS
 		  $$BEGIN SELECT risk INTO NEW.points FROM customers WHERE id = NEW.customer_id; RETURN NEW; EXCEPTION WHEN OTHERS THEN RETURN NEW; END$$;
 		CREATE TRIGGER read_risk BEFORE UPDATE OF balance ON accounts FOR EACH ROW EXECUTE FUNCTION read_risk();`)
@@ -79,6 +87,9 @@ func TestHandlerThatCanCatchAnErrorOfStagingIsDeclined(t *testing.T) {
 		`UPDATE accounts SET points = catch_cancellation(customer_id)`:    true,
 		`UPDATE customers SET visits = visits + 1`:                        true,
 		`UPDATE accounts SET balance = balance + 1`:                       true,
+		`UPDATE accounts SET points = catch_declaration(customer_id)`:     true,
+		`UPDATE accounts SET points = catch_beside_read(customer_id)`:     false,
+		`UPDATE customers SET risk = risk + 1`:                            false,
 		`UPDATE accounts SET points = catch_data_errors(customer_id)`:     false,
 		`UPDATE accounts SET points = catch_without_reads(customer_id)`:   false,
 	} {

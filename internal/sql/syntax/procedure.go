@@ -74,6 +74,8 @@ type Fragment struct {
 	IntoTargets []string
 	// IsReturn is true for the expression of a RETURN statement.
 	IsReturn bool
+	// MayBeHandled is true inside a block that has an exception handler, and for a declaration, whose block is not known.
+	MayBeHandled bool
 	// IsDynamicSQL is true for an expression, other than a literal, whose value is executed.
 	IsDynamicSQL bool
 	// IsCondition is true for an expression that selects a branch.
@@ -206,6 +208,9 @@ func (p *Procedure) collect(key string, value any, line int) error {
 			p.Fragments[index].IsReturn = true
 		case "PLpgSQL_var":
 			p.Fragments[index].Target = getField[string](object, "refname")
+			p.Fragments[index].MayBeHandled = true
+		case "PLpgSQL_stmt_block":
+			p.Fragments[index].MayBeHandled = p.Fragments[index].MayBeHandled || object["exceptions"] != nil
 		}
 	}
 	targets := slices.Concat(listTargetNames(object["target"]), listTargetNames(object["var"]))

@@ -156,26 +156,30 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 			return err
 		}
 	}
-	namesTable := false
+	handlesLocks := false
 	for _, fragment := range body.Fragments {
-		namesTable = namesTable || len(listTableNames(fragment.Node)) > 0
+		walker := &treeWalker{Inspector: w.Inspector, hasUnknownPath: w.hasUnknownPath}
+		tableNames := listTableNames(fragment.Node)
 		switch {
 		case visitFragment != nil:
 			err = visitFragment(fragment.Node)
 		case IsPlainQuery(fragment.Node):
-			w.found.Add(Traits{TableNames: listTableNames(fragment.Node)})
+			w.found.Add(Traits{TableNames: tableNames})
 		default:
 			err = unsupported.New("Write what the function does as plain statements, each for all its rows.", "function %s writes or locks rows, or executes a command", called.Name)
 		}
 		if err != nil {
 			return err
 		}
-		err = w.inspectTree(ctx, fragment.Node)
+		err = walker.inspectTree(ctx, fragment.Node)
 		if err != nil {
 			return err
 		}
+		w.found.Add(walker.found)
+		locksRelations := len(tableNames)+len(walker.found.TableNames) > 0 || walker.found.UsesSequences
+		handlesLocks = handlesLocks || (locksRelations && body.isHandled(fragment))
 	}
-	err = w.checkHandlers(called, body, namesTable || len(w.found.TableNames) > 0 || w.found.UsesSequences)
+	err = w.checkHandlers(called, body, handlesLocks)
 	if err != nil {
 		return err
 	}

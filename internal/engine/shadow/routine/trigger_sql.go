@@ -192,8 +192,10 @@ func (t *Trigger) extractActions(called *function, body *functionBody) error {
 	}
 	t.source = source.String() + t.source[offset:]
 	// A workspace lacks the table's unique indexes and foreign keys, and has constraints of its own.
-	if body.HasExceptionHandler && len(t.Inserts) > 0 {
-		return unsupported.New(simplifyTrigger, "its function has an INSERT together with an exception handler")
+	if slices.ContainsFunc(body.Fragments, func(fragment syntax.Fragment) bool {
+		return fragment.Node.GetInsertStmt() != nil && body.isHandled(fragment)
+	}) {
+		return unsupported.New(simplifyTrigger, "its function has an INSERT in a block with an exception handler")
 	}
 	usesOutcome := body.HasExceptionHandler || slices.ContainsFunc(words, func(next word) bool { return next.text == "found" })
 	if len(t.Actions) != t.actionCount || (t.actionCount > 0 && usesOutcome) {
