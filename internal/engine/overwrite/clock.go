@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/pgland/pgland/internal/sql/catalog"
 )
 
 const (
@@ -20,13 +18,12 @@ var modificationTimeNames = []string{
 	"updated_at", "updated_on", "update_time", "modified_at", "modified_on", "date_modified", "last_update", "last_updated", "last_modified",
 }
 
-// isModificationTime reports whether the current time may replace a customer's time in the column of root with this name.
-func (r *Rule) isModificationTime(root *catalog.Table, name string) bool {
+// isModificationTime reports whether the current time may replace a customer's time in a column with this name.
+func isModificationTime(name string) bool {
 	isName := func(listed string) bool {
 		return strings.EqualFold(strings.ReplaceAll(listed, "_", ""), strings.ReplaceAll(name, "_", ""))
 	}
-	return slices.ContainsFunc(modificationTimeNames, isName) ||
-		r.Analysis.HasAllAssignments && !slices.Contains(r.Analysis.Tables[root.QualifiedName].AssignedColumns, name)
+	return slices.ContainsFunc(modificationTimeNames, isName)
 }
 
 // Clock has the readings of the database's clock between which an execution has run.

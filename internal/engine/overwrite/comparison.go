@@ -153,7 +153,7 @@ func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell)
 	case rehearsedCells != nil:
 		cell.rehearsed = rehearsedCells[protected.rehearsedIndex]
 		cell.rehearsedNumber = &NumberChange{Before: cell.rehearsed.before.getText(), After: cell.rehearsed.change}
-	case !summary.HasMixedAmounts && !summary.isConstantResult(cell.after):
+	case !summary.HasMixedAmounts && !protected.isReplacedBySyntax && !summary.isConstantResult(cell.after):
 		cell.rehearsedNumber = summary.FirstChange
 	}
 	if summary.HasPartialAmounts {

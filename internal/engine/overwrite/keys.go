@@ -159,9 +159,7 @@ func (r *Rule) newInsertedKey(root *catalog.Table, names []string, isWhole, isEx
 func (r *Rule) protectsKey(root *catalog.Table, key insertedKey) bool {
 	names := key.listColumnNames()
 	inserts := r.Analysis.Inserts[root.QualifiedName]
-	isGenerated := slices.ContainsFunc(names, func(name string) bool {
-		return slices.Contains(inserts.GeneratedColumns, name) || key.hasDefault && slices.Contains(inserts.DefaultColumns, name)
-	})
+	isGenerated := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(inserts.GeneratedColumns, name) })
 	isAllowed := matchesAll(names, func(name string) bool {
 		return r.hasDirective(root, name) || r.declarations.HasColumn(declaration.Overwrite, root.QualifiedName, name)
 	})
@@ -285,7 +283,7 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 			isRehearsedRow = isRehearsedRow || key.isWhole && !key.hasDefault
 		case key.rehearsed.ExistingHashes.hasHash(hash):
 			existingColumns = append(existingColumns, key.columns...)
-		case !key.rehearsed.IsComplete && !r.isNewKey(key, values):
+		case !key.rehearsed.IsComplete && !r.isNewKey(root, key, values):
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
 	}
@@ -304,12 +302,16 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 }
 
 // isNewKey reports whether values of key, whose baseline is incomplete, are later than the rehearsal.
-func (r *Recorder) isNewKey(key insertedKey, values []value) bool {
+func (r *Recorder) isNewKey(root *table, key insertedKey, values []value) bool {
 	for position, cell := range values {
 		kind := key.columns[position].kind
 		if kind != kindDate && r.clock.isStamp(value{isNull: true}, cell, kind) {
 			return true
 		}
+	}
+	// A default that gave the rehearsal another value is taken for a generator.
+	if key.hasDefault && len(key.rehearsed.InsertedHashes) > 0 && slices.Contains(r.rule.Analysis.Inserts[root.QualifiedName].DefaultColumns, key.columns[0].name) {
+		return true
 	}
 	if key.rehearsed.Maximum == "" {
 		return key.hasDefault && r.rule.Analysis.HasHiddenWrites

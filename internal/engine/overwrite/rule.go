@@ -16,8 +16,6 @@ import (
 type Analysis struct {
 	// HasHiddenWrites is true if the file can also update or delete rows of any other table and column.
 	HasHiddenWrites bool `json:"has_hidden_writes,omitempty"`
-	// HasAllAssignments is true if only triggers can change a column that [TableAnalysis.AssignedColumns] omits.
-	HasAllAssignments bool `json:"has_all_assignments,omitempty"`
 	// Inserts is by the qualified name of each root table into which visible code inserts.
 	Inserts map[string]InsertAnalysis `json:"inserts,omitempty"`
 	// ReadTables names the root tables whose rows the change can read or collide with. With HasHiddenReads, that can be any.
@@ -31,8 +29,8 @@ type Analysis struct {
 type TableAnalysis struct {
 	// ComparedColumns lists the columns that a write without an exemption can change or delete.
 	ComparedColumns []string `json:"compared_columns,omitempty"`
-	// AssignedColumns lists the columns that code outside triggers can assign. A delete and an insert assign all.
-	AssignedColumns []string `json:"assigned_columns,omitempty"`
+	// ReplacedColumns lists the columns that a top-level statement assigns without an exemption.
+	ReplacedColumns []string `json:"replaced_columns,omitempty"`
 	// Exemptions is by the index of a top-level statement that updates the table.
 	Exemptions map[int]Exemption `json:"exemptions,omitempty"`
 }
@@ -220,7 +218,7 @@ func (r *Rule) addTimeColumns(timeColumns map[uint32][]string, root *catalog.Tab
 			continue
 		}
 		kind := getValueKind(column)
-		if r.Baseline != nil || kind != kindTimestamp && kind != kindTimestampWithZone || !r.isModificationTime(root, column.Name) {
+		if r.Baseline != nil || kind != kindTimestamp && kind != kindTimestampWithZone || !isModificationTime(column.Name) {
 			return
 		}
 		names = append(names, column.Name)

@@ -41,8 +41,9 @@ type column struct {
 	format string
 	// class is set only in an insertedKey.
 	class filter.Class
-	// isModificationTime is the result of [Rule.isModificationTime].
+	// isModificationTime depends on the name. isReplacedBySyntax is true for one of [TableAnalysis.ReplacedColumns].
 	isModificationTime bool
+	isReplacedBySyntax bool
 	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
 	rehearsedIndex int
 }
@@ -60,7 +61,8 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 			continue
 		}
 		protected := column{name: definition.Name, index: index, kind: getValueKind(definition), format: getValueFormat(r.catalog, definition), rehearsedIndex: -1}
-		protected.isModificationTime = protected.kind >= kindTimestampWithZone && r.isModificationTime(root, definition.Name)
+		protected.isModificationTime = protected.kind >= kindTimestampWithZone && isModificationTime(definition.Name)
+		protected.isReplacedBySyntax = slices.Contains(r.Analysis.Tables[root.QualifiedName].ReplacedColumns, definition.Name)
 		if created.hasRehearsedKey() {
 			protected.rehearsedIndex = slices.IndexFunc(created.rehearsed.Columns, func(stored ColumnBaseline) bool {
 				return stored.Name == protected.name && stored.Format == protected.format

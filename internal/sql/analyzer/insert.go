@@ -79,6 +79,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 		}
 		insert.insertedRows = append(insert.insertedRows, newInsertedTerm(current, values[name]))
 	}
+	insert.defaultColumns = sliceset.Subtract(insert.defaultColumns, triggerColumns)
 	a.addWrite(insert, env)
 	return values
 }

@@ -123,18 +123,6 @@ func (a *analyzer) findExemptions() map[statementTable]overwrite.Exemption {
 	return exemptions
 }
 
-// listAssignedColumns returns the share of an update or a delete in [overwrite.TableAnalysis.AssignedColumns] of table.
-func (a *analyzer) listAssignedColumns(current *write, table *tableDefinition) []string {
-	isUnmoved := func(candidate *write) bool { return !candidate.isMove }
-	switch {
-	case current.operation == operationDelete && isUnmoved(current) && slices.ContainsFunc(a.inserts[table.RootOID], isUnmoved):
-		return table.ListColumnNames()
-	case current.target.site.runsInStatement:
-		return current.assignedColumns
-	}
-	return nil
-}
-
 // describeInserts returns [overwrite.Analysis.Inserts].
 func (a *analyzer) describeInserts() map[string]overwrite.InsertAnalysis {
 	inserts := map[string]overwrite.InsertAnalysis{}
@@ -170,20 +158,21 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 	analysis.HasHiddenWrites = slices.ContainsFunc(a.sites, func(current *site) bool {
 		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)
 	})
-	analysis.HasAllAssignments = !slices.ContainsFunc(a.sites, func(current *site) bool { return current.hidesWrites && current.runsInStatement })
 	exemptions := a.findExemptions()
 	for _, current := range a.writes {
 		for _, table := range a.listWrittenTables(current) {
 			names := sliceset.Add(current.columns, a.listReassignedColumns(current, table)...)
+			var replacedNames []string
 			if current.operation == operationDelete {
 				names = table.ListColumnNames()
 			} else if !current.isNested {
 				names = sliceset.Subtract(names, exemptions[statementTable{current.target.site.origins[0].Index, table.RootOID}].Columns)
+				replacedNames = sliceset.Subtract(current.assignedColumns, current.exemptColumns)
 			}
 			rootName := a.catalog.GetRoot(table.OID).QualifiedName
 			analysis.Tables[rootName] = overwrite.TableAnalysis{
 				ComparedColumns: sliceset.Add(analysis.Tables[rootName].ComparedColumns, names...), Exemptions: map[int]overwrite.Exemption{},
-				AssignedColumns: sliceset.Add(analysis.Tables[rootName].AssignedColumns, a.listAssignedColumns(current, table)...),
+				ReplacedColumns: sliceset.Add(analysis.Tables[rootName].ReplacedColumns, replacedNames...),
 			}
 		}
 	}

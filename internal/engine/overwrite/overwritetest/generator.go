@@ -23,6 +23,7 @@ var proposalAssignments = []assignment{
 	{"balance", "105", "i.balance <> 105", false},
 	{"balance", "105", "i.balance IN (100, 110)", true},
 	{"balance", "100 + " + selectRate, "true", false},
+	{"balance", "CASE i.id WHEN 4 THEN 115 ELSE 105 END", "true", false},
 	{"balance", "i.balance + 5", "true", true},
 	{"balance", "i.balance - 5", "true", true},
 	{"balance", "i.balance + " + selectRate, "true", true},
@@ -100,6 +101,8 @@ var (
 type statement struct {
 	sql             string
 	consentedColumn string
+	// constantColumn, unless it is empty, gets a value that does not depend on its old one.
+	constantColumn string
 }
 
 // scenario is one generated case.
@@ -144,6 +147,9 @@ func (s *scenario) addStatement(assigned assignment, form statementForm, rows st
 	isAssignedByTrigger := s.table == "stamped_items" && assigned.column == "price"
 	if form.isTopLevel && assigned.hasConsent && !isAssignedByTrigger {
 		added.consentedColumn = assigned.column
+	}
+	if form.isTopLevel && !assigned.hasConsent && !strings.Contains(assigned.value, "i."+assigned.column) {
+		added.constantColumn = assigned.column
 	}
 	s.statements = append(s.statements, added)
 }

@@ -98,7 +98,8 @@ func (s *scenario) isKept(written cell, rehearsal, landing history) bool {
 	}
 	switch written.name {
 	case "balance", "price":
-		return hasRehearsedAmount(written, rehearsal, getAmount(before, after)) && (written.isRehearsed || !isRehearsedConstant(written.name, rehearsal, after))
+		isConstant := isRehearsedConstant(written.name, rehearsal, after) || s.assignsConstant(written, landing)
+		return hasRehearsedAmount(written, rehearsal, getAmount(before, after)) && (written.isRehearsed || !isConstant)
 	case "settings":
 		return written.isRehearsed && keepsChangedKeys(written.getValue(rehearsal.getFirst()), before, after)
 	case "updated_at":
@@ -152,6 +153,16 @@ func (s *scenario) hasConsent(written cell, landing history) bool {
 		}
 	}
 	return true
+}
+
+// assignsConstant reports whether a top-level statement that does not read the cell has changed it.
+func (s *scenario) assignsConstant(written cell, landing history) bool {
+	for index, current := range s.statements {
+		if current.constantColumn == written.name && written.getValue(landing.snapshots[index]) != written.getValue(landing.snapshots[index+1]) {
+			return true
+		}
+	}
+	return false
 }
 
 // getAmount returns hundredths, or NaN unless both values are numbers.
