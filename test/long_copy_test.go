@@ -8,8 +8,8 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const touchWalletsSQL = `ALTER TABLE wallets ADD credited_at timestamptz;
-	CREATE FUNCTION touch_wallet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.credited_at := now(); RETURN NEW; END';
+const touchWalletsSQL = `ALTER TABLE wallets ADD modified_at timestamptz;
+	CREATE FUNCTION touch_wallet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.modified_at := now(); RETURN NEW; END';
 	CREATE TRIGGER touch_wallet BEFORE UPDATE OF points ON wallets FOR EACH ROW EXECUTE FUNCTION touch_wallet();
 	ANALYZE wallets`
 
@@ -57,7 +57,7 @@ func TestLongCopyResumesAfterEachFault(t *testing.T) {
 			require.Equal(t, model.StrategyShadow, landing.proposal.Strategy, "%+v", landing.proposal.Attempts)
 			require.EqualValues(t, 1, h.queryInteger(`SELECT last_job_id FROM pgland_shadow.counter`), "%+v", landing.proposal.Attempts)
 			require.EqualValues(t, walletCount/4, h.queryInteger(`SELECT count(*) FROM wallets, pgland.verdicts
-				WHERE proposal_id = $1 AND points = 1 AND credited_at = executed_at`, id))
+				WHERE proposal_id = $1 AND points = 1 AND modified_at = executed_at`, id))
 			h.waitForShadowCleanup()
 			stopCustomer()
 			require.NoError(t, h.finishChecker().Err())

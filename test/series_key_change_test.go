@@ -60,3 +60,22 @@ func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
 	}
 	require.Equal(t, model.ReasonDrift, proposal.Reason)
 }
+
+// The series is paused, so no part examines the move. The verdict must not depend on the leader's memory.
+func TestPausedSeriesStopsAtAKeyThatMovesIntoANewPartition(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text) PARTITION BY RANGE (id);
+		CREATE TABLE first_wallets PARTITION OF wallets FOR VALUES FROM (0) TO (5000); INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
+	id := h.rehearseAfter("", pointSource).ID
+	lock := h.lockRows("wallets WHERE id = 1002")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT true WHERE pgland.count_landed_parts($1) = 1", id)
+	_, err = h.api.Pause(h.ctx, id)
+	require.NoError(t, err)
+	require.NoError(t, lock.Rollback(h.ctx))
+	h.execute(`CREATE TABLE other_wallets PARTITION OF wallets DEFAULT`)
+	h.execute(`UPDATE wallets SET id = 9001 WHERE id = 20`)
+	h.waitForSQL("SELECT true FROM pgland.verdicts WHERE proposal_id = $1 AND refusal ->> 'reason' = 'drift'", id)
+}

@@ -69,6 +69,9 @@ func (j *seriesJob) run(ctx context.Context) error {
 	for err == nil {
 		var step series.Step
 		step, err = j.findNextStep(ctx)
+		if err == nil && !step.IsComplete && step.Landed.ID != "" {
+			err = j.verifyLandedKeys(step.Landed)
+		}
 		switch {
 		case err != nil:
 		case step.IsComplete:
@@ -169,6 +172,15 @@ func (j *seriesJob) findNextStep(ctx context.Context) (series.Step, error) {
 	}
 	j.progress = progress
 	return step, j.Store.SetSeriesProgress(ctx, j.Lease, progress, j.Config.RehearsedTimeout.Duration())
+}
+
+// verifyLandedKeys returns a *model.Refusal if a key has moved across the range of landed, the last landed part.
+func (j *seriesJob) verifyLandedKeys(landed series.Part) error {
+	err := j.getMoveGuard(j.ProposalID).VerifyLandedRange(*landed.Range)
+	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+		refusal.Message = fmt.Sprintf("the series stopped, and %s: %s", describeLandedKeys(landed), refusal.Message)
+	}
+	return err
 }
 
 func describeLandedKeys(landed series.Part) string {

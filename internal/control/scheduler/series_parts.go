@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -131,9 +130,8 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	request.AuthorEvidence.Baseline = rehearsed.baseline
 	guard := j.getMoveGuard(j.SeriesID)
 	keyRange := getKeyRange(j.Job)
-	showsKeys := slices.Contains(j.newest.evidence.ReadableTables, keyRange.Key.Table)
-	request.VerifyBeforeCommit = func(ctx context.Context) error {
-		err := guard.VerifyPart(ctx, keyRange, showsKeys)
+	request.VerifyBeforeCommit = func(ctx context.Context, querier catalog.Querier) error {
+		err := guard.VerifyPart(ctx, querier, keyRange)
 		if errors.Is(err, series.ErrKeyMoved) {
 			return &landing.ContentionError{Kind: landing.ContentionConflict, Detail: err.Error()}
 		}

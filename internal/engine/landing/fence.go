@@ -137,7 +137,7 @@ func (a *attempt) validateReads(ctx context.Context) error {
 		err = a.request.VerifyInFence(ctx)
 	}
 	if err == nil && a.request.VerifyBeforeCommit != nil {
-		err = a.request.VerifyBeforeCommit(ctx)
+		err = a.request.VerifyBeforeCommit(ctx, a.session.GetConnection())
 	}
 	return err
 }

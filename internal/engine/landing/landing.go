@@ -46,8 +46,8 @@ type Request struct {
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
 	// the attempt.
 	VerifyInFence func(context.Context) error
-	// VerifyBeforeCommit is VerifyInFence for a test that needs no closed gate. It follows the last step.
-	VerifyBeforeCommit func(context.Context) error
+	// VerifyBeforeCommit is VerifyInFence for a test that needs no closed gate. It follows the last step, in the attempt's transaction.
+	VerifyBeforeCommit func(context.Context, catalog.Querier) error
 	// Staged, if set, has executed some of File's steps in other transactions.
 	Staged Staged
 }

@@ -18,12 +18,21 @@ type KeyMove struct {
 	New []string
 }
 
+// MoveSource selects a table and its key.
+type MoveSource struct {
+	KeySource
+	// LastOID, for a partitioned table, is the greatest OID of any known table. A later one can be a new partition.
+	LastOID uint32
+}
+
 // MoveWatch collects the changes of one table's key. It continues after an interruption
 // of the change feed, and omits the commits that the feed did not deliver.
 type MoveWatch struct {
 	index *Index
 	// The index's mutex guards the remaining fields.
-	source         KeySource
+	source MoveSource
+	// ignoredID is that of a transaction that changes no key.
+	ignoredID      uint64
 	moves          []KeyMove
 	hasUnknownRows bool
 	// deletion is the table's last change if that is a delete. A move to another partition continues with an insert.
@@ -44,7 +53,7 @@ func (x *Index) WatchMoves() *MoveWatch {
 }
 
 // SetSource replaces the watched leaves and columns.
-func (w *MoveWatch) SetSource(source KeySource) {
+func (w *MoveWatch) SetSource(source MoveSource) {
 	w.index.mutex.Lock()
 	defer w.index.mutex.Unlock()
 	w.source = source
@@ -59,8 +68,8 @@ func (w *MoveWatch) Close() {
 }
 
 // TakeMoves waits for the feed, if that is streaming, and removes the moves so far from w.
-// hasUnknownRows is true once a commit has written rows whose keys w lacks.
-func (w *MoveWatch) TakeMoves(ctx context.Context) (moves []KeyMove, hasUnknownRows bool, err error) {
+// hasUnknownRows is true once a commit has written rows whose keys w lacks. Until the next call, w ignores the transaction with ignoredID.
+func (w *MoveWatch) TakeMoves(ctx context.Context, ignoredID uint64) (moves []KeyMove, hasUnknownRows bool, err error) {
 	x := w.index
 	x.mutex.Lock()
 	feed := x.feed
@@ -73,11 +82,31 @@ func (w *MoveWatch) TakeMoves(ctx context.Context) (moves []KeyMove, hasUnknownR
 	defer x.mutex.Unlock()
 	moves = w.moves
 	w.moves = nil
+	w.ignoredID = ignoredID
 	return moves, w.hasUnknownRows, nil
 }
 
+// ListMoves is TakeMoves for the delivered commits, and leaves w unchanged.
+func (w *MoveWatch) ListMoves() (moves []KeyMove, hasUnknownRows bool) {
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	return slices.Clip(w.moves), w.hasUnknownRows
+}
+
+// isWatched reports whether change can be of a leaf of the source.
+func (w *MoveWatch) isWatched(change *changefeed.Change) bool {
+	if _, isLeaf := slices.BinarySearch(w.source.Leaves, change.RelationOID); isLeaf {
+		return true
+	}
+	lacksColumn := func(name string) bool {
+		index := filter.FindColumn(change.Relation, name)
+		return index < 0 || !change.Relation.Columns[index].IsIdentity
+	}
+	return w.source.LastOID != 0 && change.RelationOID > w.source.LastOID && change.Relation != nil && !slices.ContainsFunc(w.source.Columns, lacksColumn)
+}
+
 func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
-	if _, isWatched := slices.BinarySearch(w.source.Leaves, change.RelationOID); !isWatched {
+	if commit.id == w.ignoredID || !w.isWatched(change) {
 		return
 	}
 	deletion := w.deletion
@@ -91,7 +120,7 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 			w.addMove(oldKey, w.readKey(change.Relation, change.New, oldKey))
 		}
 	case changefeed.OperationDelete:
-		if len(w.source.Leaves) > 1 {
+		if w.source.LastOID != 0 {
 			w.deletion.transactionID = commit.id
 			w.deletion.leafOID = change.RelationOID
 			w.deletion.key = w.readKey(change.Relation, change.Old, nil)

@@ -14,6 +14,7 @@ import (
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -25,6 +26,8 @@ type MoveGuard struct {
 	watch *seal.MoveWatch
 	mutex sync.Mutex
 	order keyOrder
+	// showsKeys is true if the role can read every key.
+	showsKeys bool
 	// harmfulMove is the first that stops the series, or nil.
 	harmfulMove *seal.KeyMove
 }
@@ -37,7 +40,10 @@ func (g *MoveGuard) Close() { g.watch.Close() }
 
 // SetDivision observes the leaves of division's table whose replica identity includes its key.
 func (g *MoveGuard) SetDivision(division *Division) {
-	source := seal.KeySource{Name: division.key.Table, Columns: division.key.Columns}
+	source := seal.MoveSource{KeySource: seal.KeySource{Name: division.key.Table, Columns: division.key.Columns}}
+	if division.table.Kind == catalog.KindPartitioned {
+		source.LastOID = division.tables.Tables[len(division.tables.Tables)-1].OID
+	}
 	isGenerated := func(name string) bool { return division.table.Columns[division.table.FindColumn(name)].IsGenerated }
 	for _, leaf := range division.tables.ListLeaves(division.table.OID) {
 		if (leaf.HasFullIdentity || sliceset.ContainsAll(leaf.ReplicaIdentity, source.Columns)) && !slices.ContainsFunc(source.Columns, isGenerated) {
@@ -46,6 +52,7 @@ func (g *MoveGuard) SetDivision(division *Division) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.showsKeys = !division.table.HasRowSecurity
 	if g.order == nil { // The series stops if the key's definition changes.
 		g.order = newKeyOrder(division.table)
 	}
@@ -54,11 +61,32 @@ func (g *MoveGuard) SetDivision(division *Division) {
 	}
 }
 
-// VerifyPart returns [ErrKeyMoved] or a *model.Refusal unless the part for current may commit. Only with showsKeys does the refusal have keys.
-func (g *MoveGuard) VerifyPart(ctx context.Context, current KeyRange, showsKeys bool) error {
+// VerifyPart returns [ErrKeyMoved] or a *model.Refusal unless the part for current may commit. querier is in its transaction.
+func (g *MoveGuard) VerifyPart(ctx context.Context, querier catalog.Querier, current KeyRange) error {
+	var transactionID uint64
+	err := querier.QueryRow(ctx, `SELECT pg_catalog.pg_current_xact_id()`).Scan(&transactionID)
+	if err != nil {
+		return err
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	moves, hasUnknownRows, err := g.watch.TakeMoves(ctx)
+	moves, hasUnknownRows, err := g.watch.TakeMoves(ctx, transactionID)
+	if err != nil {
+		return err
+	}
+	return g.judgeMoves(moves, hasUnknownRows, current)
+}
+
+// VerifyLandedRange returns a *model.Refusal if a delivered move stops the series whose last landed range is landed.
+// The caller can thus store that verdict while no part lands, before the leader's memory is lost.
+func (g *MoveGuard) VerifyLandedRange(landed KeyRange) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	moves, hasUnknownRows := g.watch.ListMoves()
+	return g.judgeMoves(moves, hasUnknownRows, KeyRange{Key: landed.Key, Lower: landed.Upper, Upper: landed.End, End: landed.End})
+}
+
+func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, hasUnknownRows bool, current KeyRange) (err error) {
 	for _, move := range moves {
 		source := g.locateKey(move.Old, current)
 		target := g.locateKey(move.New, current)
@@ -70,11 +98,11 @@ func (g *MoveGuard) VerifyPart(ctx context.Context, current KeyRange, showsKeys 
 			g.harmfulMove = &move
 		}
 	}
-	refusal := &model.Refusal{Reason: model.ReasonDrift, Table: current.Key.Table}
+	refusal := &model.Refusal{Reason: model.ReasonDrift, Table: current.Key.Table, Hint: "The landed parts stay. Find the rows whose keys have changed before you continue."}
 	switch {
 	case g.harmfulMove != nil:
 		refusal.Message = "someone has changed the key of a row of " + current.Key.Table
-		if showsKeys {
+		if g.showsKeys {
 			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(current.Key.Columns, g.harmfulMove.Old), rowlog.FormatKey(current.Key.Columns, g.harmfulMove.New))
 		}
 	case hasUnknownRows:
@@ -82,7 +110,7 @@ func (g *MoveGuard) VerifyPart(ctx context.Context, current KeyRange, showsKeys 
 	default:
 		return err
 	}
-	refusal.Message += ", so the series could change a row twice or miss it, and so could a file that continues it"
+	refusal.Message += ", so the series could change a row twice or miss it"
 	return refusal
 }
 

@@ -49,7 +49,7 @@ func (g *generator) generateApplicationCase() Case {
 const applicationTablesSQL = `DROP PUBLICATION IF EXISTS ` + PublicationName + `; DROP TABLE IF EXISTS teams, seats, entries, history CASCADE;
 	DROP FUNCTION IF EXISTS count_seats, audit_seat, protect_seat, copy_rate, skip_entry, add_counter_entry;
 	CREATE TABLE teams (id int PRIMARY KEY, rate int NOT NULL);
-	CREATE TABLE seats (id int PRIMARY KEY, team_id int, legacy_team_id int, amount int NOT NULL, written_at timestamptz);
+	CREATE TABLE seats (id int PRIMARY KEY, team_id int, legacy_team_id int, amount int NOT NULL, modified_at timestamptz);
 	CREATE TABLE entries (serial_id bigserial PRIMARY KEY, seat_id int, team_id int, amount int, rate int);
 	CREATE TABLE history (serial_id bigserial, is_large boolean, operation text, seat_id int, PRIMARY KEY (is_large, serial_id)) PARTITION BY LIST (is_large);
 	CREATE TABLE history_small PARTITION OF history FOR VALUES IN (false); CREATE TABLE history_large PARTITION OF history FOR VALUES IN (true);
@@ -67,7 +67,7 @@ func (g *generator) generateApplicationTriggers() string {
 	auditBody := `INSERT INTO history (is_large, operation, seat_id) VALUES (coalesce(NEW.amount > 500, false), TG_OP, coalesce(NEW.id, OLD.id)); RETURN NULL;` +
 		g.drawText(25, ` EXCEPTION WHEN OTHERS THEN RETURN NULL;`)
 	return g.drawText(40, formatTrigger("audit_seat", "AFTER INSERT OR UPDATE OR DELETE ON seats", auditBody)) +
-		g.drawText(40, formatTrigger("protect_seat", "BEFORE UPDATE OR DELETE ON seats", `IF TG_OP = 'DELETE' THEN RETURN NULL; END IF; NEW.written_at := now(); RETURN NEW;`)) +
+		g.drawText(40, formatTrigger("protect_seat", "BEFORE UPDATE OR DELETE ON seats", `IF TG_OP = 'DELETE' THEN RETURN NULL; END IF; NEW.modified_at := now(); RETURN NEW;`)) +
 		g.drawText(50, formatTrigger("copy_rate", "BEFORE INSERT ON entries", `SELECT rate INTO NEW.rate FROM teams WHERE id = NEW.team_id; RETURN NEW;`)+
 			g.drawText(40, formatTrigger("skip_entry", "BEFORE INSERT ON entries", `IF NEW.rate % 2 = 0 THEN RETURN NULL; END IF; RETURN NEW;`))+
 			g.drawText(20, formatTrigger("add_counter_entry", "AFTER INSERT ON entries",

@@ -18,7 +18,7 @@ const (
 	// RandomColumn holds random values.
 	RandomColumn = "random_value"
 	// TimestampColumn holds the timestamp of a transaction.
-	TimestampColumn = "written_at"
+	TimestampColumn = "modified_at"
 )
 
 const (
