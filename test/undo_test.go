@@ -100,6 +100,7 @@ func TestUndoNeedsNoEditBesideTimesOfBothTriggersCountersAndADeclaredAuditTable(
 	require.NoError(t, declaration.Add(h.ctx, pgtest.Connect(t, h.GetDatabaseURL()), declaration.AuditTable, "public.history"))
 	file, err = h.api.GetUndo(h.ctx, landed.ID)
 	require.NoError(t, err)
+	require.NoError(t, declaration.Add(h.ctx, pgtest.Connect(t, h.GetDatabaseURL()), declaration.Overwrite, "posts.commented_at"))
 	undoID := h.rehearseWithoutChecker(file.Source)
 	h.execute(`INSERT INTO comments VALUES (3, 1)`)
 	undone := h.landByID(undoID)
