@@ -186,3 +186,27 @@ func TestUniqueIndexPrecedesTheCodeOfItsBlock(t *testing.T) {
 		CREATE UNIQUE INDEX ON plans (name); COMMIT`)
 	require.Equal(t, "create index plans_name_idx on plans", steps[0].Description)
 }
+
+func TestNewColumnGetsTheValueThatItHasInTheOrderOfItsBlock(t *testing.T) {
+	const setupSQL = `
+		CREATE VIEW promotion AS SELECT 30 AS percent;
+		CREATE FUNCTION get_discount() RETURNS int STABLE LANGUAGE sql AS 'SELECT percent FROM public.promotion';
+		CREATE DOMAIN discount AS int DEFAULT get_discount()`
+	const viewSQL = `CREATE OR REPLACE VIEW promotion AS SELECT 0 AS percent WHERE false;`
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"function": viewSQL + `ALTER TABLE plans ADD percent int DEFAULT get_discount()`,
+		"domain":   viewSQL + `ALTER TABLE plans ADD percent discount`,
+		"enum": `ALTER TYPE state RENAME VALUE 'open' TO 'legacy'; ALTER TYPE state RENAME VALUE 'closed' TO 'open';
+			ALTER TABLE plans ADD state state DEFAULT 'open'; ALTER TABLE plans ALTER state DROP DEFAULT; CREATE DOMAIN open_state AS state DEFAULT 'open'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runPsqlOnBoth(setupSQL)
+			reference := installtest.NewDatabase(t, schemaSQL)
+			runPsql(t, reference, setupSQL+";"+sql)
+			f.landMigration("BEGIN;" + sql + "; COMMIT")
+			require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary))
+		})
+	}
+}

@@ -303,7 +303,8 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 			core = slices.DeleteFunc(core, func(earlier Step) bool { return !earlier.isRemoval() })
 		}
 		supplierIndex := slices.IndexFunc(core, step.canDependOn)
-		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf)
+		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf) &&
+			(!step.effect.storesValue || !slices.ContainsFunc(core, Step.canChangeValue))
 		isUsedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
 			return len(later.Builds) == 0 && later.effect.kind != effectComment && later.usesObjectOf(step)
 		})
@@ -322,6 +323,11 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 		before = append(before, combineSteps(core))
 	}
 	return append(before, after...), nil
+}
+
+// canChangeValue is false for a step that only drops constraints or changes columns' defaults, which no expression reads.
+func (s Step) canChangeValue() bool {
+	return s.effect.kind != effectDefault && (s.effect.kind != effectRemoval || !s.effect.removesConstraint)
 }
 
 func (s Step) isRemoval() bool { return s.effect.kind == effectRemoval }

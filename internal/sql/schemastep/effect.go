@@ -43,6 +43,8 @@ type effect struct {
 	createdNames []string
 	// usedNames are those in the step's SQL.
 	usedNames []string
+	// storesValue is true if a new column can give the existing rows a value, which no comparison of schemas includes.
+	storesValue bool
 	// isRename is true for a RENAME, and replacesView if the step gives an existing name another query.
 	isRename     bool
 	replacesView bool
@@ -69,16 +71,6 @@ func usesState(expression *pg.Node) bool {
 		call, isCall := node.(*pg.FuncCall)
 		_, name := syntax.SplitName(call.GetFuncname())
 		return isCall && !slices.Contains(statelessFunctions, name)
-	})
-}
-
-// hasLiteralDefault is false for a column that gets its domain's default.
-func hasLiteralDefault(column *pg.ColumnDef) bool {
-	return slices.ContainsFunc(column.Constraints, func(node *pg.Node) bool {
-		value := node.GetConstraint().RawExpr
-		_, function := syntax.SplitName(value.GetFuncCall().GetFuncname())
-		isLiteral := value.GetAConst() != nil || value.GetTypeCast().GetArg().GetAConst().GetSval() != nil || value.GetSqlvalueFunction() != nil || function == "now"
-		return node.GetConstraint().Contype == pg.ConstrType_CONSTR_DEFAULT && isLiteral
 	})
 }
 
@@ -126,7 +118,7 @@ func (p *planner) classifyDefinition(tree *pg.Node) (result effect) {
 		return effect{kind: effectComment}
 	}
 	// These can depend on an earlier statement whose objects they do not name.
-	if len(p.listAdded()) == 0 || p.statement.CanEvaluateCall() || copiesColumns(tree) || tree.GetViewStmt() != nil || len(tree.GetCreateStmt().GetInhRelations()) > 0 {
+	if len(p.listAdded()) == 0 || copiesColumns(tree) || tree.GetViewStmt() != nil || tree.GetCreateDomainStmt() != nil || len(tree.GetCreateStmt().GetInhRelations()) > 0 {
 		result.kind = effectAdjustment
 	}
 	result.isRename = tree.GetRenameStmt() != nil
@@ -213,9 +205,7 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname
 			result.createdNames = append(result.createdNames, name)
-			if added, _ := find(p.After, name, true); added.MissingValue != "" && !hasLiteralDefault(command.Def.GetColumnDef()) {
-				result.kind = max(result.kind, effectAdjustment) // The value of the existing rows can depend on an earlier statement.
-			}
+			result.storesValue = result.storesValue || p.canHaveDefault(command.Def.GetColumnDef())
 			earlier, _ := find(p.Before, name, true)
 			if _, isExisting := find(p.After, name, true); isExisting && earlier.Kind == "" {
 				result.kind = effectBehavior
@@ -227,6 +217,13 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		}
 	}
 	return result
+}
+
+// canHaveDefault is true for a column of a domain too. Another type of the application with that name also counts.
+func (p *planner) canHaveDefault(column *pg.ColumnDef) bool {
+	_, typeName := syntax.SplitName(column.TypeName.Names)
+	return hasConstraint(column, pg.ConstrType_CONSTR_DEFAULT) ||
+		slices.ContainsFunc(p.After, func(object Object) bool { return object.Kind == kindType && object.Name == typeName })
 }
 
 // classifyRule is for the step that adds object, which is an index, a constraint or a column that becomes NOT NULL.
