@@ -82,7 +82,7 @@ func Bind(ctx context.Context, querier catalog.Querier, tables *catalog.Catalog,
 	} else if err != nil {
 		return nil, err
 	}
-	d.hasKeyCheck = hasBeforeTrigger || slices.ContainsFunc(table.Key, func(name string) bool { return table.Columns[table.FindColumn(name)].IsGenerated })
+	d.hasKeyCheck = hasBeforeTrigger
 	if d.hasKeyCheck {
 		copied.Checks = append(slices.Clip(file.Checks), d.buildKeyCheck(KeyRange{Key: d.key}))
 	}
@@ -113,6 +113,10 @@ func findBatchTable(tables *catalog.Catalog, batch *proposal.Batch) (*catalog.Ta
 		refusal.Message = fmt.Sprintf("pgland:batch names %s, which has neither a primary key nor a unique index on NOT NULL columns", table.QualifiedName)
 	case table.Kind != catalog.KindPartitioned && len(table.ChildOIDs) > 0:
 		refusal.Message = fmt.Sprintf("pgland:batch names %s, whose key does not cover the tables that inherit from it", table.QualifiedName)
+	case !canObserveKey(tables, table):
+		refusal.Message = fmt.Sprintf("pgland:batch names %s, but the change feed cannot observe changes of its key (%s), which is generated or not in its replica identity",
+			table.QualifiedName, strings.Join(table.Key, ", "))
+		refusal.Hint = "Make that key the primary key or the replica identity, or remove `-- pgland:batch` to land the file atomically."
 	default:
 		return table, nil
 	}

@@ -38,17 +38,23 @@ func NewMoveGuard(index *seal.Index) *MoveGuard { return &MoveGuard{watch: index
 // Close ends the observation.
 func (g *MoveGuard) Close() { g.watch.Close() }
 
-// SetDivision observes the leaves of division's table whose replica identity includes its key.
+// canObserveKey reports whether the change feed has the old and the new key of each write to table.
+func canObserveKey(tables *catalog.Catalog, table *catalog.Table) bool {
+	isGenerated := func(name string) bool { return table.Columns[table.FindColumn(name)].IsGenerated }
+	lacksKey := func(leaf *catalog.Table) bool {
+		return !leaf.HasFullIdentity && !sliceset.ContainsAll(leaf.ReplicaIdentity, table.Key)
+	}
+	return !slices.ContainsFunc(table.Key, isGenerated) && !slices.ContainsFunc(tables.ListLeaves(table.OID), lacksKey)
+}
+
+// SetDivision observes the leaves of division's table.
 func (g *MoveGuard) SetDivision(division *Division) {
 	source := seal.MoveSource{KeySource: seal.KeySource{Name: division.key.Table, Columns: division.key.Columns}}
 	if division.table.Kind == catalog.KindPartitioned {
 		source.LastOID = division.tables.Tables[len(division.tables.Tables)-1].OID
 	}
-	isGenerated := func(name string) bool { return division.table.Columns[division.table.FindColumn(name)].IsGenerated }
 	for _, leaf := range division.tables.ListLeaves(division.table.OID) {
-		if (leaf.HasFullIdentity || sliceset.ContainsAll(leaf.ReplicaIdentity, source.Columns)) && !slices.ContainsFunc(source.Columns, isGenerated) {
-			source.Leaves = append(source.Leaves, leaf.OID)
-		}
+		source.Leaves = append(source.Leaves, leaf.OID)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

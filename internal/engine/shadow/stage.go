@@ -247,13 +247,16 @@ func (j *job) commitPart(ctx context.Context, worker *execution.Session, s *scri
 			break
 		}
 	}
-	_, isRefusal := errors.AsType[*model.Refusal](err)
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	mayBeSpurious := sqlstate.GetCode(err) == pgerrcode.UniqueViolation || (isRefusal && len(s.inputs)+len(s.checkCopy) > 0)
 	deferral := j.beginBatch()
 	if !mayBeSpurious || !canDefer {
 		return err
 	}
 	if !queueDeferral(deferral) {
+		if isRefusal && refusal.Reason == model.ReasonOverwrite { // Another start would meet the same write.
+			return err
+		}
 		return &restartError{cause: err.Error()}
 	}
 	j.deferredKeyCount.Add(1)

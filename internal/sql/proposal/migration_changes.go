@@ -25,6 +25,8 @@ type changeSplitter struct {
 	beginRanges     []textRange
 	// definedNames has, for each section, the names that its schema statements give to tables, columns and triggers.
 	definedNames [][]string
+	// renamedNames has the same for the former names of renamed columns.
+	renamedNames [][]string
 	// loadedTypeNames are those in the data statements of the last section, other than of PostgreSQL's own types for plain values.
 	loadedTypeNames []string
 	// earlierTemporaryNames are the temporary relations of the earlier changes.
@@ -37,6 +39,7 @@ func (m *migrationParser) addSection(start int) {
 	m.loadedTypeNames = nil
 	m.sectionStarts = append(m.sectionStarts, start)
 	m.definedNames = append(m.definedNames, nil)
+	m.renamedNames = append(m.renamedNames, nil)
 }
 
 // loadsConstants reports whether statement creates a temporary table or fills one, and uses no other relation and no function.
@@ -111,6 +114,10 @@ func (s *changeSplitter) trackDefinedNames(statement *pg.Node) {
 			}
 		case *pg.RenameStmt:
 			*names = append(*names, table+"."+node.Newname)
+			renamed := &s.renamedNames[len(s.renamedNames)-1]
+			if node.RenameType == pg.ObjectType_OBJECT_COLUMN {
+				*renamed = append(*renamed, table+"."+node.Subname)
+			}
 		case *pg.CreateTrigStmt:
 			*names = append(*names, table+"."+node.Trigname)
 		}
@@ -181,7 +188,17 @@ func (p *fileParser) listForeignRanges(index int) []textRange {
 	return removed
 }
 
-// listPrematureDirectives returns the directives that name an object which a section after index defines.
+// isRenamed reports whether the column with this name has another one in the data change of the section at index.
+func (m *migrationParser) isRenamed(name string, index int) bool {
+	for earlier, names := range m.renamedNames[:index+1] {
+		if slices.Contains(names, name) && !slices.Contains(slices.Concat(m.definedNames[earlier:index+1]...), name) {
+			return true
+		}
+	}
+	return false
+}
+
+// listPrematureDirectives returns the directives that name an object which a section after index defines, or a column that is renamed by then.
 func (p *fileParser) listPrematureDirectives(index int) []textRange {
 	laterNames := slices.Concat(p.migration.definedNames[index+1:]...)
 	var lines []int
@@ -192,6 +209,9 @@ func (p *fileParser) listPrematureDirectives(index int) []textRange {
 	}
 	for _, allowed := range p.file.Overwrites {
 		addLine(allowed.Table, allowed.Column, allowed.Line)
+		if p.migration.isRenamed(allowed.Table+"."+allowed.Column, index) {
+			lines = append(lines, allowed.Line)
+		}
 	}
 	for _, skipped := range p.file.SkippedTriggers {
 		addLine(skipped.Table, skipped.Name, skipped.Line)
