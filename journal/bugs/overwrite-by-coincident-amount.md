@@ -12,15 +12,15 @@ For a new row, the rule compared only the amount.
 
 ## Fix
 
-The amount does not count if the result is the number that the rehearsal gave to every row.
+The amount does not count if the result is the number that the rehearsal gave to every row, or if a top-level statement assigns the column without an exemption.
 
 ## Failed attempts
 
-None.
+The first fix tested only the result. A second model tester passed it with `CASE plan WHEN 'basic' THEN 105 ELSE 205 END`. That form still passes inside a function.
 
 ## Cost
 
-`points = points + 1` in a function is refused for a new row that starts from the one value that all rehearsed rows had. About 40 recorded verdicts of such constants changed to refusals.
+`points = points + 1` in a function is refused for a new row that starts from the one value that all rehearsed rows had. About 50 recorded verdicts of such constants changed to refusals.
 
 ## Test
 

@@ -18,10 +18,12 @@ The rehearsal lists the hashes of the unique keys that exist, and of those that 
 ## Failed attempts
 
 Refusing every key that the rehearsal did not insert would refuse a history table's next version on each busy row. Under `shadow`, passing an insert because a live row has its key missed a delete after the staging, which repairs only the deleting unit. Such a delete now declines the plan.
+Testers found four defects of the first fix. It took every default for a generator. It refused `'bonus-' || id` for a new account in a large ledger, so keys with the rehearsed prefix are now listed.
+Under `shadow`, its refusal could restart staging until the directive was lost. A migration rejected the directive for a column that it renames later.
 
 ## Cost
 
-8 bytes of evidence for each listed key, and a scan of at most 20,000 rows plus four for each write. The time was not measured.
+8 bytes of evidence for each listed key, and a scan of at most 20,000 rows plus four for each write, or of up to 2 million rows for a prefix. The time was not measured.
 
 ## Test
 

@@ -12,15 +12,15 @@ The rule took every past timestamp for a modification time.
 
 ## Fix
 
-A column is one only if it has one of nine names, or if no code outside a trigger can assign it in this file.
+A column is one only if it has one of nine names. Any other needs a directive or a declaration.
 
 ## Failed attempts
 
-Accepting each column that a `BEFORE` trigger can assign would pass the statement's own `paid_at = now()` beside a trigger that sets it for other rows, and every column beside a compiled trigger.
+The first fix also accepted a time that only triggers assign. A second model tester showed a trigger on `payments` replacing a customer's `paid_at`.
 
 ## Cost
 
-A baseline now stores the rows whose only change is such a time. That was not measured.
+A baseline now stores the rows whose only change is such a time. That was not measured. A trigger's time under another name, such as `touched_at`, now refuses proposals on busy rows until it is declared.
 
 ## Test
 

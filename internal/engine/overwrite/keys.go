@@ -35,6 +35,8 @@ type KeyBaseline struct {
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// Prefix, unless it is empty, is a text such that ExistingHashes identifies every row whose first column begins with it.
+	Prefix string `json:"prefix,omitempty"`
 	// Maximum, unless it is empty, is the greatest value of the first column in the other rows, in the canonical form of its class.
 	Maximum string `json:"maximum,omitempty"`
 }
@@ -214,11 +216,27 @@ type keyRecord struct {
 	// oldHashes is of the rows that it updated or deleted. Only a rehearsal has insertedHashes.
 	oldHashes      map[uint64]bool
 	insertedHashes []uint64
+	// insertedPrefix is the text with which the first column begins in all inserted rows.
+	insertedPrefix string
 	isTruncated    bool
 }
 
 func (k *keyRecord) clone() *keyRecord {
-	return &keyRecord{oldHashes: maps.Clone(k.oldHashes), insertedHashes: slices.Clip(k.insertedHashes), isTruncated: k.isTruncated}
+	copied := *k
+	copied.oldHashes = maps.Clone(k.oldHashes)
+	copied.insertedHashes = slices.Clip(k.insertedHashes)
+	return &copied
+}
+
+// addInsertedValue takes the hash of a key, and the text of its first column.
+func (k *keyRecord) addInsertedValue(hash uint64, text string) {
+	if len(k.insertedHashes) == 0 {
+		k.insertedPrefix = strings.Clone(text)
+	}
+	for !strings.HasPrefix(text, k.insertedPrefix) {
+		k.insertedPrefix = k.insertedPrefix[:len(k.insertedPrefix)-1]
+	}
+	k.insertedHashes = append(k.insertedHashes, hash)
 }
 
 func (r *Recorder) getKeyRecord(root *table, key insertedKey) *keyRecord {
@@ -263,7 +281,7 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		record := r.getKeyRecord(root, key)
 		hash, canCollide := key.hashValues(key.selectValues(row))
 		if canCollide && !record.oldHashes[hash] && len(record.insertedHashes) < r.rule.Limits.KeyCount {
-			record.insertedHashes = append(record.insertedHashes, hash)
+			record.addInsertedValue(hash, row[key.columns[0].index].text)
 		}
 	}
 	return nil
@@ -308,6 +326,9 @@ func (r *Recorder) isNewKey(root *table, key insertedKey, values []value) bool {
 		if kind != kindDate && r.clock.isStamp(value{isNull: true}, cell, kind) {
 			return true
 		}
+	}
+	if key.rehearsed.Prefix != "" && strings.HasPrefix(values[0].text, key.rehearsed.Prefix) {
+		return true
 	}
 	// A default that gave the rehearsal another value is taken for a generator.
 	if key.hasDefault && len(key.rehearsed.InsertedHashes) > 0 && slices.Contains(r.rule.Analysis.Inserts[root.QualifiedName].DefaultColumns, key.columns[0].name) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/jackc/pgx/v5"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
+	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
 // A search for values reads at most minSearchedRows rows, and searchedRowsPerWrite more for each write of the rehearsal.
@@ -50,6 +53,7 @@ func (r *Rule) FindEmptyColumns(ctx context.Context, querier catalog.Querier, ba
 type keySearch struct {
 	querier  catalog.Querier
 	root     *catalog.Table
+	leafOIDs []uint32
 	rowLimit int64
 	keyLimit int
 	// readRows covers the rows that the change has read.
@@ -66,6 +70,9 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 			continue
 		}
 		search := keySearch{querier: querier, root: root, rowLimit: minListedRows + listedRowsPerWrite*writeCount, keyLimit: r.rule.Limits.KeyCount, readRows: filter.None()}
+		for _, leaf := range r.rule.catalog.ListLeaves(root.OID) {
+			search.leafOIDs = append(search.leafOIDs, leaf.OID)
+		}
 		keys := r.rule.listInsertedKeys(root)
 		if len(keys) > 0 && r.rule.mayRead(root) {
 			search.readRows = findReadRows(executed, root, keys)
@@ -102,9 +109,16 @@ func findReadRows(executed *footprint.Footprint, root *catalog.Table, keys []ins
 
 func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
 	described := KeyBaseline{Columns: key.listColumnNames(), Format: key.format}
-	hashes, isListed, err := s.listHashes(ctx, key, filter.All())
-	if err == nil && !isListed && !s.readRows.IsAll() {
-		hashes, isListed, err = s.listHashes(ctx, key, s.readRows)
+	hashes, isListed, err := s.listHashes(ctx, key, "true")
+	switch {
+	case err != nil || isListed || s.readRows.IsAll():
+	case s.readRows.IsNone():
+		isListed = true
+	default:
+		hashes, isListed, err = s.listHashes(ctx, key, s.readRows.FormatSQL())
+	}
+	if err == nil && !isListed && !record.isTruncated && key.isExact {
+		hashes, described.Prefix, err = s.listPrefixHashes(ctx, key, record.insertedPrefix)
 	}
 	if err != nil {
 		return described, err
@@ -126,15 +140,38 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	return described, nil
 }
 
-// listHashes returns the hashes of key in those of rows that the rehearsal has not written. It returns false if they are too many or not readable.
-func (s *keySearch) listHashes(ctx context.Context, key insertedKey, rows filter.Filter) (hashes []uint64, isListed bool, err error) {
-	if rows.IsNone() {
-		return nil, true, nil
+// listPrefixHashes is listHashes for the rows whose first column of key begins as insertedPrefix does, as in "bonus-17".
+// It returns the prefix that it has used, or "". The search reads the whole table.
+func (s *keySearch) listPrefixHashes(ctx context.Context, key insertedKey, insertedPrefix string) (hashes []uint64, prefix string, err error) {
+	// A digit usually begins the part that varies. Any other encoding could give a character outside ASCII another text.
+	prefix = insertedPrefix
+	if index := strings.IndexFunc(prefix, func(character rune) bool {
+		return unicode.IsDigit(character) || character == '\\' || character > unicode.MaxASCII
+	}); index >= 0 {
+		prefix = prefix[:index]
 	}
+	first := s.root.Columns[key.columns[0].index]
+	if prefix == "" || first.OutputFunction != "textout" && first.OutputFunction != "varcharout" {
+		return nil, "", nil
+	}
+	var rowCount float64
+	err = s.querier.QueryRow(ctx, `SELECT coalesce(pg_catalog.sum(reltuples), 0) FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[])`, s.leafOIDs).Scan(&rowCount)
+	if err != nil || rowCount > float64(s.keyLimit) {
+		return nil, "", err
+	}
+	hashes, isListed, err := s.listHashes(ctx, key, fmt.Sprintf(`starts_with(%s, %s)`, syntax.QuoteIdentifier(first.Name), syntax.QuoteLiteral(prefix)))
+	if !isListed {
+		prefix = ""
+	}
+	return hashes, prefix, err
+}
+
+// listHashes returns the hashes of key in the rows that meet condition, and that the rehearsal has not written. It returns false if they are too many or not readable.
+func (s *keySearch) listHashes(ctx context.Context, key insertedKey, condition string) (hashes []uint64, isListed bool, err error) {
 	isListed = true
 	var record *string
 	result, _ := s.querier.Query(ctx, `SELECT pgland.escape_text(key) FROM pgland.list_unwritten_keys($1, $2, $3, $4, $5) key`,
-		s.root.OID, key.listColumnNames(), rows.FormatSQL(), s.rowLimit, s.keyLimit)
+		s.root.OID, key.listColumnNames(), condition, s.rowLimit, s.keyLimit)
 	_, err = pgx.ForEachRow(result, []any{&record}, func() error {
 		if record == nil {
 			isListed = false
