@@ -85,6 +85,7 @@ func TestPoliciesFollowTheirTablesThroughADump(t *testing.T) {
 	const tablesSQL = `'{public.ledger, bank.fees, public.payments}', '{ledger, bank.fees, payments}'::regclass[]::oid[]`
 	database.Exec(t, `INSERT INTO pgland.approval_requirements VALUES ('money', `+tablesSQL+`, 0, 2);
 		INSERT INTO pgland.landing_windows VALUES ('money', `+tablesSQL+`, '{mon}', '10:00', '11:00', 'UTC');
+		DROP TABLE bank.fees; CREATE TABLE bank.fees (id int);
 		ALTER TABLE ledger RENAME TO journal; ALTER SCHEMA bank RENAME TO treasury`)
 	for _, renameSQL := range []string{`SELECT`, `ALTER TABLE journal RENAME TO entries`} {
 		database.Exec(t, renameSQL)

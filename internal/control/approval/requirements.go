@@ -11,6 +11,9 @@ import (
 // maxApproverCount limits [Requirement.ApproverCount].
 const maxApproverCount = 100
 
+// deleteFormerTablesSQL makes a replaced policy cover only the tables that now have its names. It takes the table of the other kind of policy.
+const deleteFormerTablesSQL = `DELETE FROM pgland.policy_table_names WHERE listed_name IS NOT NULL AND listed_name NOT IN (SELECT unnest(tables) FROM %s)`
+
 // Group is a named set of persons, such as the owners of some tables.
 type Group struct {
 	Name string `json:"name" toml:"name"`
@@ -92,6 +95,7 @@ func replaceRequirements(ctx context.Context, transaction pgx.Tx, requirements [
 		names = append(names, requirement.Name)
 	}
 	batch.Queue(`DELETE FROM pgland.approval_requirements WHERE name <> ALL ($1)`, names)
+	batch.Queue(fmt.Sprintf(deleteFormerTablesSQL, "pgland.landing_windows"))
 	batch.Queue(`DELETE FROM pgland.approval_groups WHERE name <> ALL ($1)`, groupNames)
 	return transaction.SendBatch(ctx, batch).Close()
 }

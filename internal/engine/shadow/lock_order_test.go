@@ -110,6 +110,9 @@ func TestWorkUnderAnExplicitLockIsNotStaged(t *testing.T) {
 		`SELECT FROM accounts WHERE id = 7 FOR UPDATE;` + update:                                                                                                  false,
 		`WITH locked AS (SELECT id FROM accounts FOR UPDATE) UPDATE customers SET risk = risk + 1 WHERE id IN (TABLE locked)`:                                     false,
 		`DO $$ DECLARE locked_id int; BEGIN SELECT id INTO locked_id FROM accounts WHERE id = 7 FOR UPDATE; UPDATE customers SET risk = risk + locked_id; END $$`: false,
+		`UPDATE customers SET risk = risk + 1 WHERE id IN (SELECT c.id FROM customers c JOIN accounts a USING (id) FOR UPDATE OF c)`:                              true,
+		`UPDATE customers SET risk = risk + 1 WHERE id IN (SELECT c.id FROM customers c JOIN accounts a USING (id) FOR UPDATE OF c FOR SHARE OF a)`:               false,
+		`UPDATE customers SET risk = risk + 1 WHERE id IN (SELECT c.id FROM customers c JOIN accounts a USING (id) FOR UPDATE OF c FOR SHARE)`:                    false,
 		`SELECT pg_advisory_xact_lock(7);` + update:                                                                                                               false,
 	} {
 		restriction := f.rehearse(source).Evidence.Shadow.Restriction

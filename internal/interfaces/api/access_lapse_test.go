@@ -142,11 +142,12 @@ func TestReaderOfAWholeTableSeesNoValueOfADroppedColumn(t *testing.T) {
 		sql       string
 		isVisible bool
 	}{
-		"renamed":              {`ALTER TABLE cards RENAME card TO number`, true},
-		"restored":             {`SELECT` + restoreSQL, true},
-		"dropped":              {`ALTER TABLE cards DROP card`, false},
-		"replaced":             {`ALTER TABLE cards DROP card, ADD card text`, false},
-		"dropped and restored": {`DROP TABLE cards; SET ROLE app; CREATE TABLE cards (id int, note text); RESET ROLE` + restoreSQL, false},
+		"renamed":               {`ALTER TABLE cards RENAME card TO number`, true},
+		"restored":              {`SELECT` + restoreSQL, true},
+		"dropped":               {`ALTER TABLE cards DROP card`, false},
+		"replaced":              {`ALTER TABLE cards DROP card, ADD card text`, false},
+		"replaced and restored": {`ALTER TABLE cards RENAME card TO old_card; ALTER TABLE cards ADD card text, DROP old_card` + restoreSQL, false},
+		"dropped and restored":  {`DROP TABLE cards; SET ROLE app; CREATE TABLE cards (id int, note text); RESET ROLE` + restoreSQL, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -76,6 +76,22 @@ func TestRequirementMatchesWhatTheLandingMayWrite(t *testing.T) {
 	assert.True(t, inherited.NeedsApproval())
 }
 
+func TestRequirementFollowsARebuiltTableUntilThePolicyIsSetAgain(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	f.Exec(t, `CREATE TABLE ledger (id int PRIMARY KEY); INSERT INTO pgland.approval_policy (is_required) VALUES (false)`)
+	f.setRequirement(t, approval.Requirement{Tables: []string{"ledger"}})
+	needsApproval := func(table string) bool {
+		return f.rehearse(t, client.Submission{Source: validSource}, model.Result{Tables: []model.TableResult{{Table: table, Deleted: 1}}}).NeedsApproval()
+	}
+	f.Exec(t, `CREATE TABLE rebuilt (LIKE ledger); DROP TABLE ledger; ALTER TABLE rebuilt RENAME TO ledger; ALTER TABLE ledger RENAME TO first_ledger;
+		CREATE TABLE ledger (id int); ALTER TABLE ledger RENAME TO second_ledger; CREATE TABLE ledger (id int)`)
+	assert.True(t, needsApproval("public.first_ledger"))
+	assert.True(t, needsApproval("public.second_ledger"))
+	f.setRequirement(t, approval.Requirement{Tables: []string{"ledger"}})
+	assert.False(t, needsApproval("public.first_ledger"))
+}
+
 func TestRequirementCountsTheDriftMaximumOfEachChildAndDataChange(t *testing.T) {
 	t.Parallel()
 	f := newReviewFixture(t)

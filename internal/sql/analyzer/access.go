@@ -33,6 +33,8 @@ type access struct {
 	location Location
 	// hasLockingClause is true inside a query with FOR UPDATE or FOR SHARE.
 	hasLockingClause bool
+	// mayLockRows is hasLockingClause without the tables that the lists after OF omit.
+	mayLockRows bool
 	// isNested is true in a function, a trigger or a DO block.
 	isNested bool
 	// isFirst is true if its snapshot precedes all writes of its statement to the table.

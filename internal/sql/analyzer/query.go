@@ -58,6 +58,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		a.applyCondition(query.WhereClause, env.scope.listColumns(), env)
 		for _, current := range fromAccesses {
 			current.hasLockingClause = current.hasLockingClause || len(query.LockingClause) > 0
+			current.mayLockRows = current.mayLockRows || isCoveredByLockingClause(current, query, env.scope)
 			if !current.isPlainTarget {
 				current.selectingColumns = current.columns
 			}
@@ -95,6 +96,16 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 	}
 	a.readExpression(query.HavingClause, env)
 	return output, env
+}
+
+// isCoveredByLockingClause reports whether a locking clause of query can apply to source, an access of its FROM clause.
+func isCoveredByLockingClause(source *access, query *pg.SelectStmt, level *scope) bool {
+	index := slices.IndexFunc(level.relations, func(item *relation) bool { return item.isTable && item.base == source })
+	return slices.ContainsFunc(query.LockingClause, func(clause *pg.Node) bool {
+		listed := clause.GetLockingClause().GetLockedRels()
+		return index < 0 || len(listed) == 0 ||
+			slices.ContainsFunc(listed, func(name *pg.Node) bool { return name.GetRangeVar().GetRelname() == level.relations[index].name })
+	})
 }
 
 // recordRowLocks notes that query locks all the rows that it selects from its one table.

@@ -46,7 +46,7 @@ func (a *analyzer) listUseGroups() []footprint.UseGroup {
 	}
 	for _, current := range a.accesses {
 		if current.kind != accessNone {
-			use := footprint.TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), HasLockingClause: current.hasLockingClause, Columns: current.listUsedColumns()}
+			use := footprint.TableUse{Kind: current.getUseKind(), IsOwn: current.isOwn(), HasLockingClause: current.mayLockRows, Columns: current.listUsedColumns()}
 			result.addUse(current, use, current.getLiteralFilter())
 		}
 	}

@@ -69,7 +69,7 @@ type TableUse struct {
 	// IsOwn is true for a use by a statement's own text or its views, as opposed to
 	// functions, triggers, constraints, policies and ON CONFLICT.
 	IsOwn bool `json:"is_own,omitempty"`
-	// HasLockingClause is true for a scan in a query with FOR UPDATE or another locking clause.
+	// HasLockingClause is true for a scan whose rows FOR UPDATE or another locking clause can lock.
 	HasLockingClause bool `json:"has_locking_clause,omitempty"`
 	// Timing is equal, and not 0, for uses that run in the same pass over the statement's rows.
 	Timing Timing `json:"timing,omitempty"`

@@ -232,7 +232,12 @@ BEGIN
   PERFORM pgland_shadow.reject_mirror_ddl() WHERE TG_EVENT = 'ddl_command_end';
   objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
   PERFORM pgland.record_schema_change(objects);
-  PERFORM pgland.record_policy_table_names() WHERE TG_EVENT = 'ddl_command_end' AND starts_with(TG_TAG, 'ALTER');
+  PERFORM pgland.record_policy_table_names()
+  WHERE TG_EVENT = 'ddl_command_end' AND (starts_with(TG_TAG, 'ALTER') OR TG_TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE SCHEMA'));
+  IF TG_EVENT = 'sql_drop' THEN
+    INSERT INTO pgland.column_drops
+    SELECT DISTINCT address_names[1], address_names[2] FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column' AND NOT is_temporary;
+  END IF;
   IF is_enrolling THEN
     RETURN;
   ELSIF TG_TAG = 'ALTER PUBLICATION' THEN

@@ -83,7 +83,8 @@ BEGIN
   RETURN table_names || ARRAY(
     WITH RECURSIVE covered (oid) AS (
       SELECT coalesce(pg_partition_root(table_oid)::oid, table_oid)
-      FROM unnest(table_oids || ARRAY(SELECT pgland.find_table_oid(unnest(array_remove(table_names, '*'))))) table_oid
+      FROM unnest(table_oids || ARRAY(SELECT pgland.find_table_oid(unnest(array_remove(table_names, '*'))))
+        || ARRAY(SELECT held.table_oid FROM pgland.policy_table_names held WHERE listed_name = ANY (table_names))) table_oid
       UNION
       SELECT inhrelid FROM covered JOIN pg_class parent USING (oid) JOIN pg_inherits ON inhparent = parent.oid WHERE relkind = 'r')
     SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace

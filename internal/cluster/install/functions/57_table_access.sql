@@ -21,6 +21,8 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET 
 DECLARE
   viewer_oid oid := to_regrole(quote_ident(viewer));
   role_oid oid := to_regrole(quote_ident(proposal_role));
+  -- The margin covers a transaction that had dropped a column, and not yet committed.
+  earliest_drop timestamptz := (SELECT submitted_at - interval '1 day' FROM pgland.proposals WHERE id = proposal);
   readers oid[] := CASE WHEN role_oid <> viewer_oid AND pg_has_role(viewer_oid, role_oid, 'SET') THEN ARRAY[viewer_oid, role_oid] ELSE ARRAY[viewer_oid] END;
 BEGIN
   RETURN ARRAY(
@@ -30,7 +32,11 @@ BEGIN
       SELECT FROM rehearsed
       WHERE CASE WHEN table_oids ? name AND (table_oids ->> name)::oid IS DISTINCT FROM table_oid
                  THEN (NOT is_landed OR number = (SELECT max(number) FROM rehearsed)) AND identity = pgland.get_database_identity() END)
-      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid, (SELECT bool_and(identity = pgland.get_database_identity()) FROM rehearsed)) END
-    FROM unnest(qualified_names, are_landed) WITH ORDINALITY listed (name, is_landed, position), pgland.find_table_oid(name) table_oid
+      -- A dump renumbers the columns, so nothing tells which stored one was dropped.
+      OR has_same_numbers IS FALSE AND EXISTS (
+        SELECT FROM pgland.column_drops WHERE (schema_name, table_name) = ((parse_ident(name))[1], (parse_ident(name))[2]) AND dropped_at > earliest_drop)
+      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid, has_same_numbers) END
+    FROM unnest(qualified_names, are_landed) WITH ORDINALITY listed (name, is_landed, position), pgland.find_table_oid(name) table_oid,
+      (SELECT bool_and(identity = pgland.get_database_identity()) FROM rehearsed) original (has_same_numbers)
     ORDER BY position);
 END $$;

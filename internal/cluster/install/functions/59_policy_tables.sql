@@ -1,24 +1,28 @@
 -- Requirements and windows refer to their tables by OID, so that they follow a rename. A dump changes those OIDs.
 
--- Adds the present names of those tables to pgland.policy_table_names.
+-- Adds to pgland.policy_table_names the present names of those tables, and of each table that has had a name which a policy lists.
 CREATE OR REPLACE FUNCTION pgland.record_policy_table_names() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   INSERT INTO pgland.policy_table_names
-  SELECT pgland.get_database_identity(), table_oid, identity
-  FROM (SELECT unnest(table_oids) FROM pgland.approval_requirements UNION SELECT unnest(table_oids) FROM pgland.landing_windows) covered (table_oid),
-    pg_identify_object('pg_class'::regclass, table_oid, 0)
+  WITH policies AS (SELECT tables, table_oids FROM pgland.approval_requirements UNION ALL SELECT tables, table_oids FROM pgland.landing_windows),
+  covered (table_oid, listed_name) AS (
+    SELECT unnest(table_oids), NULL FROM policies
+    UNION SELECT pgland.find_table_oid(name), name FROM policies, unnest(array_remove(tables, '*')) name
+    UNION SELECT table_oid, listed_name FROM pgland.policy_table_names WHERE listed_name IS NOT NULL)
+  SELECT pgland.get_database_identity(), table_oid, identity, listed_name FROM covered, pg_identify_object('pg_class'::regclass, table_oid, 0)
   WHERE identity IS NOT NULL
   EXCEPT TABLE pgland.policy_table_names;
 END $$;
 
--- Returns the tables that now have one of table_names, or a name that one of original_oids had in the database of pgland.origin.
+-- Returns the tables that now have one of table_names, or a name that their holders or one of original_oids had in the database of pgland.origin.
 CREATE OR REPLACE FUNCTION pgland.find_restored_tables(table_names text[], original_oids oid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN array_remove(ARRAY(
     SELECT DISTINCT pgland.find_table_oid(name) FROM (
       SELECT unnest(array_remove(table_names, '*'))
-      UNION SELECT table_name FROM pgland.policy_table_names JOIN pgland.origin USING (database_identity) WHERE table_oid = ANY (original_oids)) names (name)), NULL);
+      UNION SELECT table_name FROM pgland.policy_table_names JOIN pgland.origin USING (database_identity)
+      WHERE table_oid = ANY (original_oids) OR listed_name = ANY (table_names)) names (name)), NULL);
 END $$;
 
 -- Precedes pgland.reset_origin in the adoption of a restored database.

@@ -52,7 +52,7 @@ GRANT SELECT ON pgland.enrolment TO PUBLIC;
 GRANT INSERT ON pgland.logins TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE, DELETE, MAINTAIN ON ALL TABLES IN SCHEMA pgland TO pgland;
 REVOKE INSERT, UPDATE, DELETE ON pgland.audit_events, pgland.approval_policy, pgland.approval_rules, pgland.origin,
-  pgland.approval_requirements, pgland.approval_groups, pgland.landing_windows, pgland.policy_table_names,
+  pgland.approval_requirements, pgland.approval_groups, pgland.landing_windows, pgland.policy_table_names, pgland.column_drops,
   pgland.declarations, pgland.migrations, pgland.function_set FROM pgland;
 GRANT USAGE ON ALL SEQUENCES IN SCHEMA pgland TO pgland;
 REVOKE USAGE ON pgland.encryption_key_a, pgland.encryption_key_b, pgland.encryption_key_c, pgland.encryption_key_d FROM pgland;
