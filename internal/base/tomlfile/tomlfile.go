@@ -62,7 +62,10 @@ func requireExactKeys(value any, targetType reflect.Type, prefix string) (err er
 	case reflect.Pointer:
 		return requireExactKeys(value, targetType.Elem(), prefix)
 	case reflect.Slice:
-		elements, _ := value.([]any)
+		elements, isArray := value.([]any)
+		if !isArray {
+			elements = []any{value} // The decoder accepts one table for an array of tables.
+		}
 		for _, element := range elements {
 			err = errors.Join(err, requireExactKeys(element, targetType.Elem(), prefix))
 		}

@@ -53,6 +53,7 @@ func TestKeyInAnotherLetterCaseIsAnError(t *testing.T) {
 	t.Parallel()
 	for content, expected := range map[string]string{
 		"[[item]]\n[[Item]]":                      `unknown key "Item": write "item"`,
+		"[item]\nLabels = {}":                     `unknown key "item.Labels"`,
 		"name = 'a'\nNAME = 'b'":                  `unknown key "NAME"`,
 		"section = {Timeout = '1s'}":              `unknown key "section.Timeout"`,
 		"[[item]]\n[item.labels.Any]\nText = 'a'": `unknown key "item.labels.Any.Text"`,

@@ -153,3 +153,24 @@ func TestSlowWriteReturnsWhatPlainSQLDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowStatementKeepsTheDomainOfAnArgument(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ valueSQL, expected string }{
+		"overload":    {`describe(p.amount)`, "cents"},
+		"operator":    {`@@ p.amount`, "cents"},
+		"pg_typeof":   {`pg_typeof(p.amount)::text`, "cents"},
+		"polymorphic": {`describe_any(p.amount)`, "cents"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE DOMAIN cents AS int; CREATE TABLE prices (id int PRIMARY KEY, amount cents); INSERT INTO prices VALUES (1, 5);
+				CREATE FUNCTION describe(cents) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'cents';
+				CREATE FUNCTION describe(int) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'integer';
+				CREATE FUNCTION describe_cents(cents) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'cents';
+				CREATE OPERATOR @@ (RIGHTARG = cents, FUNCTION = describe_cents); CREATE OPERATOR @@ (RIGHTARG = int, FUNCTION = describe);
+				CREATE FUNCTION describe_any(anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN describe($1); END';`)
+			f.requireLanded(f.prepareSlowSearch(`UPDATE accounts a SET status = status || ' ' || (` + test.valueSQL + `) FROM prices p WHERE p.id = a.id`))
+			assert.Equal(t, "open "+test.expected, f.queryText(`SELECT status FROM accounts WHERE id = 1`))
+		})
+	}
+}

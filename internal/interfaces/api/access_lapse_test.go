@@ -158,7 +158,8 @@ func TestReaderOfAWholeTableSeesNoValueOfADroppedColumn(t *testing.T) {
 				report #> '{result,tables,0}' || '{"table": "public.cards", "columns": ["id", "card"], "column_numbers": [1, 2]}');`+test.sql)
 			proposal, err := f.client.GetProposal(t.Context(), id)
 			require.NoError(t, err)
-			assert.Equal(t, test.isVisible, proposal.Rehearsal.Result.Tables[0].Samples[0].Before["card"] != nil)
+			samples := proposal.Rehearsal.Result.Tables[0].Samples
+			assert.Equal(t, test.isVisible, len(samples) > 0 && samples[0].Before["card"] != nil)
 			assert.Equal(t, test.isVisible, proposal.Verdict.Refusal.Message == "card is 4242", proposal.Verdict.Refusal.Message)
 		})
 	}

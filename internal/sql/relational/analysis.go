@@ -374,5 +374,9 @@ func (a *analyzer) describeColumns(ctx context.Context) (err error) {
 		}
 		typeOIDs = append(typeOIDs, oids...)
 	}
+	err = a.checkDomainArguments(ctx, typeOIDs)
+	if err != nil {
+		return err
+	}
 	return a.queryCatalog(ctx, &a.result.ColumnTypes, typesQuery, typeOIDs)
 }
