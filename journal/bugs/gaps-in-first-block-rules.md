@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** The exemptions for backfills, new tables and `NOT NULL` were wider than their arguments. The closure of a scan's names omitted its columns' types, and the guard compared only the role.
 
-**Fix.** Each exemption now tests its premise. The closure includes those types and support functions, a trigger's code may not read a column before its backfill, and settings are compared after each statement. A column that can have a default keeps its position after anything but a dropped constraint or another default, and a drop moves only past plain updates. Version tables are exempt, and a dropped constraint can outlast a rename.
+**Fix.** Each exemption now tests its premise. The closure includes those types and support functions, a trigger's code may not read a column before its backfill, and settings are compared after each statement. A column that can have a default keeps its position after anything but a dropped constraint or another default, and a drop moves only past plain updates. No change of an existing table moves before an earlier trigger or function, which had failed customers' writes. Version tables are exempt, and a dropped constraint can outlast a rename.
 
 **Failed attempts.** Keeping that position only for a function call, and then only for an observed value, missed domains' defaults, NULL results and renamed enum values.
 

@@ -60,21 +60,27 @@ func countGroupStatements(statements []schemastep.Statement) (count int) {
 
 // arrangeSteps returns the steps of a group in the order in which they land.
 func (r *Rehearser) arrangeSteps(statements []schemastep.Statement, observations []schemastep.Observation, stepsByStatement [][]schemastep.Step) (steps []schemastep.Step, err error) {
-	all := slices.Concat(stepsByStatement...)
 	after := observations[len(observations)-1].After
-	switch {
-	case statements[0].IsInBlock:
-		steps, err = r.getBlock(statements[0].TransactionNumber).Arrange(all, after)
-	case schemastep.ReusesName(all):
-		steps, err = (&schemastep.Block{Start: observations[0].Before}).Arrange(all, after)
-	default:
-		for index, observation := range observations {
-			arranged, arrangeError := (&schemastep.Block{Start: observation.Before}).Arrange(stepsByStatement[index], observation.After)
-			steps = append(steps, arranged...)
-			err = errors.Join(err, arrangeError)
-		}
+	if statements[0].IsInBlock {
+		steps, err = r.getBlock(statements[0].TransactionNumber).Arrange(slices.Concat(stepsByStatement...), after)
+		return steps, translateDivision(err)
 	}
-	return steps, translateDivision(err)
+	for start, end := 0, 1; start < len(observations); start, end = end, end+1 {
+		// The range grows to the last statement that reuses a name of one of its own.
+		for index := start; index < end; index++ {
+			for later := end; later < len(observations); later++ {
+				if observations[index].FreesNameFor(observations[later]) {
+					end = later + 1
+				}
+			}
+		}
+		arranged, err := (&schemastep.Block{Start: observations[start].Before}).Arrange(slices.Concat(stepsByStatement[start:end]...), observations[end-1].After)
+		if err != nil {
+			return nil, translateDivision(err)
+		}
+		steps = append(steps, arranged...)
+	}
+	return steps, nil
 }
 
 func translateDivision(err error) error {

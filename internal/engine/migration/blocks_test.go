@@ -87,7 +87,7 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		{`BEGIN; ALTER TABLE accounts ALTER plan_id SET DEFAULT 1; UPDATE accounts SET plan_id = 1 WHERE plan_id IS NULL;
 		  ALTER TABLE accounts ALTER plan_id SET NOT NULL; ALTER TABLE accounts ALTER plan_id DROP DEFAULT; COMMIT;`, 3},
 		{"BEGIN;" + replacedTriggerSQL + `CREATE TABLE notes (id int); CREATE UNIQUE INDEX ON notes (id); GRANT SELECT ON notes TO PUBLIC;
-		  ALTER TABLE accounts ADD note_id int REFERENCES notes (id), ALTER balance SET NOT NULL; COMMIT;`, 6},
+		  ALTER TABLE accounts ADD note_id int REFERENCES notes (id), ALTER balance SET NOT NULL; COMMIT;`, 5},
 		{`ALTER TABLE plans ADD rank_id int CONSTRAINT own_rank REFERENCES ranks;
 		  BEGIN; SET CONSTRAINTS own_rank IMMEDIATE; ALTER TABLE plans DROP CONSTRAINT own_rank;
 		  ALTER TABLE plans ALTER rank_id SET DEFAULT 1; UPDATE plans SET rank_id = 1 WHERE rank_id IS NULL; ALTER TABLE plans ALTER rank_id DROP DEFAULT;
@@ -207,6 +207,21 @@ func TestNewColumnGetsTheValueThatItHasInTheOrderOfItsBlock(t *testing.T) {
 			runPsql(t, reference, setupSQL+";"+sql)
 			f.landMigration("BEGIN;" + sql + "; COMMIT")
 			require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary))
+		})
+	}
+}
+
+func TestNoChangeOfAnExistingTablePrecedesAnEarlierTrigger(t *testing.T) {
+	t.Parallel()
+	for _, sql := range []string{
+		`ALTER TABLE accounts ADD note text`, `ALTER TABLE accounts ALTER slug DROP DEFAULT`, `ALTER TABLE events ADD CHECK (amount > 0) NOT VALID`,
+		`ALTER TABLE events ADD CHECK (amount > 0)`, `CREATE UNIQUE INDEX ON plans (name)`,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			f := newFixture(t)
+			f.runPsqlOnBoth(triggerSchemaSQL)
+			steps := f.landMigration("BEGIN;\nALTER TABLE accounts ADD slug text DEFAULT '';\n" + newTriggerSQL + "\n" + sql + "; COMMIT")
+			require.Contains(t, steps[1].ListStatements()[0], "CREATE TRIGGER")
 		})
 	}
 }

@@ -283,15 +283,20 @@ func hasFewerRules(start, after []Object) bool {
 	return false
 }
 
-// ReusesName reports whether one of steps gives an object a name that another had at the start of the block.
-func ReusesName(steps []Step) bool {
-	return slices.ContainsFunc(steps, func(step Step) bool { return step.effect.reusesName })
+// FreesNameFor reports whether the statement of o drops or renames an object whose name that of later gives to another.
+func (o Observation) FreesNameFor(later Observation) bool {
+	after := indexObjects(o.After)
+	added := later.listAdded()
+	return slices.ContainsFunc(o.Before, func(object Object) bool {
+		return after[object.getKey()].Kind == "" && slices.ContainsFunc(added, object.hasSameName)
+	})
 }
 
 // formCore combines the first step that changes what writes do with each later one that cannot precede or follow it.
 // hasFewerRules means that no step may follow it.
 func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 	var before, core, after []Step
+	hasUpsert := slices.ContainsFunc(steps, Step.definesUpsert)
 	for index, step := range steps {
 		// A new rule commits with the removal of a constraint of its table, because it can be the replacement.
 		isReplacement := step.effect.reusesName || step.effect.kind == effectRule && slices.ContainsFunc(core, func(earlier Step) bool {
@@ -302,9 +307,8 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 			before = append(before, combineSteps(slices.DeleteFunc(slices.Clone(core), Step.isRemoval)))
 			core = slices.DeleteFunc(core, func(earlier Step) bool { return !earlier.isRemoval() })
 		}
-		supplierIndex := slices.IndexFunc(core, step.canDependOn)
-		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf) &&
-			(!step.effect.storesValue || !slices.ContainsFunc(core, Step.canChangeValue))
+		supplierIndex := slices.IndexFunc(core, func(earlier Step) bool { return step.canDependOn(earlier, hasUpsert) })
+		isIndependent := !isReplacement && supplierIndex < 0 && !slices.ContainsFunc(slices.Concat(core, after), step.usesObjectOf) && !slices.ContainsFunc(core, step.mustFollow)
 		isUsedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
 			return len(later.Builds) == 0 && later.effect.kind != effectComment && later.usesObjectOf(step)
 		})
@@ -313,7 +317,7 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 			before = append(before, step)
 		case step.effect.kind == effectComment && len(after) > 0, len(step.Builds) > 0 && !hasFewerRules && !isReplacement && !isUsedLater:
 			after = append(after, step)
-		case len(step.Builds) > 0 && supplierIndex >= 0 && !step.effect.reusesName:
+		case len(step.Builds) > 0 && supplierIndex >= 0:
 			return nil, &DivisionError{core[supplierIndex].Line, step.Line, "the constraint would have to apply first, and so could fail customers' valid writes"}
 		default:
 			core = append(core, step)
@@ -325,9 +329,21 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 	return append(before, after...), nil
 }
 
-// canChangeValue is false for a step that only drops constraints or changes columns' defaults, which no expression reads.
-func (s Step) canChangeValue() bool {
-	return s.effect.kind != effectDefault && (s.effect.kind != effectRemoval || !s.effect.removesConstraint)
+// mustFollow reports whether s, which names no object of earlier, can still have another effect before it.
+func (s Step) mustFollow(earlier Step) bool {
+	// No expression reads a constraint or a column's default.
+	canChangeValue := earlier.effect.kind != effectDefault && (earlier.effect.kind != effectRemoval || !earlier.effect.removesConstraint)
+	return s.effect.storesValue && canChangeValue || s.effect.altersExistingTable && earlier.effect.kind == effectBehavior
+}
+
+// definesUpsert reports whether s defines a function with ON CONFLICT.
+func (s Step) definesUpsert() bool {
+	return slices.ContainsFunc(s.Commit.Statements, func(sql string) bool {
+		tree, _ := parseStatement(sql) // Plan has parsed it.
+		body, _ := syntax.GetDoBlock(&pg.DoStmt{Args: tree.GetCreateFunctionStmt().GetOptions()})
+		found, _ := ListIdentifiers(sql + ";" + body)
+		return tree.GetCreateFunctionStmt() != nil && slices.Contains(found.All, "conflict")
+	})
 }
 
 func (s Step) isRemoval() bool { return s.effect.kind == effectRemoval }
@@ -341,15 +357,17 @@ func canDelayRemovals(core, later []Step) bool {
 		!slices.ContainsFunc(later, func(step Step) bool { return step.effect.kind >= effectDefault })
 }
 
-// canDependOn reports whether a write could satisfy the rule of s only through the default or the code of earlier.
-// Code rather depends on a unique index, for ON CONFLICT.
-func (s Step) canDependOn(earlier Step) bool {
-	isIndex := len(s.Builds) > 0 && s.Builds[0].Kind == BuildIndex
-	hasCode := earlier.effect.kind == effectBehavior && (!isIndex || earlier.effect.isRename)
-	hasDefault := slices.ContainsFunc(earlier.effect.defaults, func(change defaultChange) bool {
+// canDependOn reports whether a write could satisfy the rule of s only through the default or the code of earlier, which can write
+// any table. If hasUpsert, that code rather depends on a unique index.
+func (s Step) canDependOn(earlier Step, hasUpsert bool) bool {
+	isArbiter := hasUpsert && len(s.Builds) > 0 && s.Builds[0].Kind == BuildIndex
+	hasCode := earlier.effect.kind == effectBehavior && !earlier.effect.isRename && !isArbiter
+	// The rows that got the old default satisfy a replacement, or its validation fails.
+	hasDefault := !s.effect.reusesName && slices.ContainsFunc(earlier.effect.defaults, func(change defaultChange) bool {
 		return !change.isDrop && slices.Contains(s.effect.usedNames, change.column.name)
 	})
-	return s.effect.kind == effectRule && (hasCode || hasDefault) && (earlier.Commit.Table == "" || earlier.sharesTable(s))
+	isRenamed := earlier.effect.kind == effectBehavior && earlier.effect.isRename && !s.effect.reusesName
+	return s.effect.kind == effectRule && (hasCode || (hasDefault || isRenamed) && earlier.sharesTable(s))
 }
 
 // usesObjectOf reports whether s names an object that other creates. A foreign key also uses a key of its referenced table.

@@ -45,6 +45,8 @@ type effect struct {
 	usedNames []string
 	// storesValue is true if a new column can give the existing rows a value, which no comparison of schemas includes.
 	storesValue bool
+	// altersExistingTable is true for an ALTER TABLE, whose new column existing code can observe through a star or a row type.
+	altersExistingTable bool
 	// isRename is true for a RENAME, and replacesView if the step gives an existing name another query.
 	isRename     bool
 	replacesView bool
@@ -179,6 +181,7 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		}
 		return objects[index], p.isExisting(objects[index])
 	}
+	result.altersExistingTable = p.isExistingTable(p.TableOID)
 	for _, command := range commands {
 		switch command.Subtype {
 		case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull:
