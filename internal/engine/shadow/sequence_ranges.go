@@ -59,16 +59,16 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 // checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code may format them.
 func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
 	var rowCount int64
-	// A statement can have computed any such column from the sequence's values.
-	isRead := j.stepTraits.LimitsWidth && slices.ContainsFunc(j.tables, func(t *table) bool {
-		return slices.ContainsFunc(t.generatedColumns, func(name string) bool { return !slices.Contains(t.generatedDefaults, name) })
-	})
+	isRead := false
 	for _, t := range j.tables {
 		for name, column := range t.facts.Columns {
-			if column.SequenceOID == sequenceOID && len(t.fragments) > 0 {
+			isSource := column.SequenceOID == sequenceOID && len(t.fragments) > 0
+			if isSource {
 				rowCount += j.expected.getWrites(t.Table).Inserted
-				isRead = isRead || t.mayFormatOnInsert(name)
 			}
+			// A statement or a trigger can have computed such a column from the sequence's values.
+			mayBeCopy := slices.Contains(t.generatedColumns, name) && !slices.Contains(t.generatedDefaults, name)
+			isRead = isRead || (mayBeCopy && j.stepTraits.LimitsWidth) || ((isSource || mayBeCopy) && t.mayFormatOnInsert(name))
 		}
 	}
 	if !isRead {

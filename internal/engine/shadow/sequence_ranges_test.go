@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -77,6 +78,9 @@ func TestSequenceThatWasNeverCalledIsClaimedAtOnce(t *testing.T) {
 
 func TestRangeThatAddsADigitIsDeclinedIfCodeReadsItsValues(t *testing.T) {
 	t.Parallel()
+	const receiptsSQL = `CREATE TABLE receipts (invoice_id int PRIMARY KEY, number text %s);
+		CREATE FUNCTION add_receipt() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO receipts VALUES (%s); RETURN NULL; END$$;
+		CREATE TRIGGER add_receipt AFTER INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION add_receipt();`
 	for name, test := range map[string]struct {
 		schema     string
 		position   string
@@ -89,8 +93,11 @@ func TestRangeThatAddsADigitIsDeclinedIfCodeReadsItsValues(t *testing.T) {
 		"trigger without a format": {`ALTER TABLE invoices ADD written_at timestamptz, ADD previous_id int;
 			CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.written_at := now(); NEW.previous_id := NEW.id - 1; RETURN NEW; END$$;
 			CREATE TRIGGER set_time BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION set_time();`, "200000", false},
-		"same digits": {`ALTER TABLE invoices ADD number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED;`, "90000", false},
-		"no reader":   {"", "200000", false},
+		"formatted copy": {fmt.Sprintf(receiptsSQL, `GENERATED ALWAYS AS (lpad(invoice_id::text, 5, '0')) STORED`, `NEW.id`), "200000", true},
+		"cast":           {fmt.Sprintf(receiptsSQL, "", `NEW.id, NEW.id::varchar(5)`), "200000", true},
+		"plain copy":     {fmt.Sprintf(receiptsSQL, "", `NEW.id, NEW.id::text`), "200000", false},
+		"same digits":    {`ALTER TABLE invoices ADD number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED;`, "90000", false},
+		"no reader":      {"", "200000", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE invoices (id serial PRIMARY KEY, item_id int); SELECT setval('invoices_id_seq', 10000);` + test.schema})

@@ -43,7 +43,7 @@ type Traits struct {
 	ReadsClock bool
 	// UsesSequences is true for nextval, which also changes the session's state.
 	UsesSequences bool
-	// LimitsWidth is true for a function that can truncate the text of a number.
+	// LimitsWidth is true for a function or a cast that can truncate the text of a number.
 	LimitsWidth bool
 	// ReadsUser is true for CURRENT_USER and its equivalents.
 	ReadsUser bool

@@ -44,6 +44,7 @@ func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
 		return w.inspectOperator(ctx, node.UseOp)
 	case *pg.TypeName:
 		_, name := syntax.SplitName(node.Names)
+		w.found.Add(Traits{LimitsWidth: (name == "varchar" || name == "bpchar") && len(node.Typmods) > 0})
 		return w.InspectType(ctx, name)
 	case *pg.SQLValueFunction:
 		if node.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
