@@ -95,3 +95,4 @@ Each file records one design decision: the problem, every option with its measur
 - [update-queue](update-queue.md): Queuing the updates of procedural code
 - [user-trial](user-trial.md): New users' trials
 - [verified-sequences](verified-sequences.md): Verifying the sequence that lands
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes, from submission to verdict
