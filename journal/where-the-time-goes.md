@@ -88,7 +88,7 @@ The limit counts only what stock PostgreSQL must do, at its speed on this machin
 | `single` | 1.14, 1.24 and 1.06 s | Twice more work: a `slow_scan`, with 654 and 678 ms of rehearsal and 277 and 305 ms in its landing attempt. Once a `refund` waited about 650 ms outside attempts, for a cause that was not measured. |
 | `hot-row` | 0.99, 0.97 and 0.95 s | Its rehearsal took 841 to 905 ms, and its landing attempt at most 24. The part's rehearsals spend 87% of their time waiting for a branch. In runs 5 and 6, the host took 40 snapshots for 120 proposals, which filled 5.8 and 6.3 s of about 12. |
 | `burst` | 4.52, 4.32 and 3.83 s | Waiting for others: 2.4 to 2.9 s from `land`, for an attempt of 11 to 17 ms. All fences together took 0.72 to 0.81 s. That fits [the pace of `fence_share`](landing-round-trips.md#why-the-three-targets-are-missed), which was not varied here. |
-| `credit` | 16.7, 16.1 and 17.9 s | Waiting for a standby. The rehearsal ended at 3.9 s, and the first staging and repair at 7.4 s. From about 10 s the progress named a standby, and the verdict followed 6.3 to 8.0 s later. In run 5 it showed no wait, and the credit took 10.6 s. |
+| `credit` | 16.7, 16.1 and 17.9 s | Waiting for a standby. The rehearsal ended at 3.9 s, and the first staging and repair at 7.4 s. From 10.0 to 11.2 s on, the progress named a standby, and the verdict followed 6.3 to 6.9 s later. In run 5 it showed no wait, and the credit took 10.6 s. |
 
 Runs 4 and 6 kept the text of that wait, which both commits have: `queries run and the job is not available`, with an error about the relation `pgland_shadow.gate_1`.
 A standby that has not yet replayed the relation's creation would explain it. The standbys' replay was not sampled.
