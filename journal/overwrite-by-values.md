@@ -88,3 +88,15 @@ allowed a subquery on another table. The corpus was not run again.
 The queued run first stopped at the seed 700688, where no attempt ever succeeded. A `BEFORE` trigger changed a column that a queued statement read, but only
 in a row that a customer had closed since the rehearsal. The copy has no triggers, so each attempt reported it as stale. Counting all stale copies would have
 abandoned the queue on really busy rows. Each error now has a digest of the copied values, and five equal ones in a row end the queue.
+
+## The corpus after the exemptions were narrowed
+
+A throwaway program rehearsed each of the 302 proposals on the initial data, ran 5,000 transactions of `traffic.sql`, and executed each again without a commit.
+It ran once for each version, and applied only the overwrite rule. The benchmark was not run.
+
+| Version | Passed | Refused |
+| --- | ---: | ---: |
+| a89314e0 | 295 | 7 |
+| df393639, which protects cleared values, business times and deleted keys | 293 | 9 |
+
+The further two are `backfill_running_balance_of_one_account` and `number_invoices_per_customer`.
