@@ -225,3 +225,34 @@ func TestNoChangeOfAnExistingTablePrecedesAnEarlierTrigger(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockIsRefusedIfAWriteCanReadAColumnBeforeItsBackfill(t *testing.T) {
+	const triggerSQL = `CREATE TRIGGER pay_bonus BEFORE UPDATE OF balance ON accounts FOR EACH ROW `
+	t.Parallel()
+	buildTriggerSQL := func(body, condition, arguments string) string {
+		return `CREATE FUNCTION pay_bonus() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + body + ` RETURN NEW; END$$;` +
+			triggerSQL + condition + ` EXECUTE FUNCTION pay_bonus(` + arguments + `)`
+	}
+	for name, sql := range map[string]string{
+		"trigger condition": `CREATE FUNCTION pay_bonus() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := NEW.balance + 5; RETURN NEW; END';` +
+			triggerSQL + `WHEN (NEW.number IS NULL) EXECUTE FUNCTION pay_bonus()`,
+		"test for NULL": `CREATE FUNCTION pay_bonus() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN IF NEW.number IS NULL THEN NEW.balance := NEW.balance + 5; END IF; RETURN NEW; END';` + triggerSQL + `EXECUTE FUNCTION pay_bonus()`,
+		"test for NULL in an update": buildTriggerSQL(`IF NEW.number IS NULL THEN NEW.number := 0; END IF;`, "", ""),
+		"argument":                   buildTriggerSQL("", "", "'number'"),
+		"whole row":                  buildTriggerSQL(`NEW.balance := length(to_jsonb(NEW)::text);`, "", ""),
+		"whole row in a condition":   buildTriggerSQL("", `WHEN (NEW.* IS NOT NULL)`, ""),
+		"whole row of a query":       buildTriggerSQL(`NEW.balance := (SELECT max(length(a::text)) FROM accounts a);`, "", ""),
+		"dynamic SQL":                buildTriggerSQL(`EXECUTE 'SELECT max(num' || 'ber) FROM accounts' INTO NEW.balance;`, "", ""),
+		"view":                       `CREATE VIEW totals AS SELECT max(number) AS total FROM accounts;` + buildTriggerSQL(`NEW.balance := (SELECT total FROM totals);`, "", ""),
+		"default": `CREATE FUNCTION get_next_number() RETURNS int LANGUAGE sql AS 'SELECT coalesce(max(number), 0) + 1 FROM accounts';
+			ALTER TABLE accounts ALTER number SET DEFAULT get_next_number()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := newFixture(t).rehearseMigration(`BEGIN; ALTER TABLE accounts ADD number int;` + sql + `; UPDATE accounts SET number = id WHERE number IS NULL; COMMIT`)
+			refusal := requireRefusal(t, err, model.ReasonUnsupported)
+			require.Contains(t, refusal.Message, "could read a column that is not filled yet")
+			require.Contains(t, refusal.Hint, "COMMIT")
+		})
+	}
+}

@@ -59,6 +59,9 @@ type Block struct {
 	behaviorNames []string
 	behaviorLine  int
 	viewLine      int
+	// defaultNames are in the steps that set a default or add a column with one. lastDefaultLine is that of the last such step.
+	defaultNames    []string
+	lastDefaultLine int
 	// statefulDefaultLine is that of a default with [defaultChange.usesState].
 	statefulDefaultLine int
 	coreLine            int
@@ -150,8 +153,8 @@ func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool,
 		return &DivisionError{liveLine, statement.Line, "a customer's write between them could use a table or a sequence that is not filled yet"}
 	case b.viewLine > 0 || b.behaviorLine > 0 && !fillsOnlyNewColumns:
 		return &DivisionError{cmp.Or(b.viewLine, b.behaviorLine), statement.Line, bothEffectsCause}
-	case b.behaviorLine > 0 && b.isReadByCode(slices.Concat(statement.AssignedColumns, statement.FilledColumns)):
-		return &DivisionError{b.behaviorLine, statement.Line, "a customer's write between them could read a column that is not filled yet"}
+	case b.isReadByCode(slices.Concat(statement.AssignedColumns, statement.FilledColumns)):
+		return &DivisionError{cmp.Or(b.behaviorLine, b.lastDefaultLine), statement.Line, "a customer's write between them could read a column that is not filled yet"}
 	case writesExisting && !isBackfill && earlierDataLine > 0:
 		return &DivisionError{earlierDataLine, statement.Line, missedWriteCause}
 	}
@@ -184,6 +187,10 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 		if step.effect.kind == effectBehavior {
 			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
 			b.behaviorNames = append(b.behaviorNames, step.effect.usedNames...)
+		}
+		if step.effect.storesValue || slices.ContainsFunc(step.effect.defaults, func(change defaultChange) bool { return change.usesState }) {
+			b.lastDefaultLine = step.Line
+			b.defaultNames = append(b.defaultNames, step.effect.usedNames...)
 		}
 		if step.effect.startsCore() && step.effect.kind != effectDefault {
 			b.coreLine = cmp.Or(b.coreLine, step.Line)
