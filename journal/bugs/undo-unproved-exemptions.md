@@ -27,6 +27,11 @@ Failed attempts, which a second tester broke:
 - Comparing an audit table's numbers as sets, outside unique indexes. Three credits of 100 equalled one.
 - One correction for each column beside an `UPDATE OF` trigger. That violated a check of two counters. There is now one for each combination of listed columns.
 
+The tester later found two more cases:
+
+- A later `BEFORE` trigger kept the time that the clock trigger had set, and a reinserted row got the undo's time. The column is now probed unless the tokens of each later trigger show that it cannot assign it. Counting every later trigger failed: `updated_at` beside an unrelated trigger needed an edit.
+- A trigger replaced only an assigned time, so the undo of `SET signed_at = now()` restored nothing. If a trigger reads the column, only a probe that leaves the value unchanged exempts it. A trigger that detects the assignment through the whole row, as with `to_jsonb(NEW)`, is not recognized.
+
 **Cost.** These need `pgland:accept` now: a time that only the landing's trigger sets, such as `last_comment_at`; a float counter whose sums are rounded; a counter that began as `NULL`; a conditional trigger's date on the day of the landing, or its time in a row that it also sets on insert; an audit table that the role cannot read, or with other numbers, such as an old and a new amount. A probe updates each of its rows up to twice more, which was not timed.
 
 **Test.** `times_test.go` and `numbers_test.go` in `internal/generate/undo`.

@@ -15,9 +15,12 @@ import (
 
 var clockCalls = []string{"now ( )", "current_timestamp", "localtimestamp", "current_date", "clock_timestamp ( )", "statement_timestamp ( )", "transaction_timestamp ( )"}
 
-// findClockTrigger returns a trigger that sets column from the clock in every update of t, or nil.
+// findClockTrigger returns a trigger that sets column from the clock in every update of t, and after which no trigger can assign it, or nil.
 func (t *table) findClockTrigger(column string) *trigger {
-	index := slices.IndexFunc(t.triggers, func(current trigger) bool { return current.TableOID == t.OID && current.clockColumn == column })
+	index := slices.IndexFunc(t.triggers, func(current trigger) bool {
+		return current.TableOID == t.OID && current.clockColumn == column &&
+			!slices.ContainsFunc(t.triggers, func(other trigger) bool { return other.Name > current.Name && other.canAssignColumn(column) })
+	})
 	if index < 0 || !t.isTime(column) {
 		return nil
 	}

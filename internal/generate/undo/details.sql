@@ -20,6 +20,7 @@ SELECT pgland.escape_text(json_build_object(
   'triggers', (
     SELECT json_agg(json_build_object('oid', tgrelid::bigint, 'is_before_row', tgtype & 3 = 3, 'is_on_update', tgtype & 16 = 16,
       'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr)), 'is_deferrable', tgdeferrable,
+      'name', tgname, 'definition', pg_get_triggerdef(g.oid), 'language', lanname, 'body', CASE WHEN tgtype & 19 = 19 AND tgenabled <> 'D' THEN prosrc END,
       'is_in_c', lanname = 'c', 'arguments', encode(tgargs, 'escape'), 'signature', {trigger_signature},
       'source', CASE WHEN tgtype & 19 = 19 AND cardinality(tgattr::int2[]) = 0 AND tgqual IS NULL AND tgenabled IN ('O', 'A') AND lanname IN ('c', 'plpgsql') THEN prosrc END))
     FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang

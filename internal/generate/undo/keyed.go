@@ -238,6 +238,10 @@ func (r changeTable) formatTimeExemption(column string, landingClock clockRange)
 		isFromTrigger += " AND NOT {changed}"
 		// A trigger that replaces the time that the undo assigns has also replaced the proposal's. One that only fills a NULL has not.
 		isFromBothTriggers += " AND (NOT {changed} OR {old} IS NOT NULL)"
+		if r.canDetectAssignment(column) {
+			// The trigger may replace only assigned times, so the exemption needs a probe.
+			isFromBothTriggers = isFromTrigger
+		}
 	}
 	tests := []string{fmt.Sprintf("%s\n      AND %s\n      AND %s", isFromBothTriggers, r.formatClockTest(column, "b.{column}", landingClock.extendToUndo()), isNewTime)}
 	if r.hasTouchedRows() {

@@ -90,6 +90,13 @@ type trigger struct {
 	// Source is that of the function, if the trigger fires before every update of a row.
 	Source string `json:"source"`
 	IsInC  bool   `json:"is_in_c"`
+	// Name determines the firing order.
+	Name string `json:"name"`
+	// Definition is the CREATE TRIGGER statement.
+	Definition string `json:"definition"`
+	Language   string `json:"language"`
+	// Body is the source of the function, if this is an enabled BEFORE UPDATE row trigger.
+	Body string `json:"body"`
 	// Arguments has \000 after each.
 	Arguments string `json:"arguments"`
 	// Signature is the result of triggerSignatureSQL.

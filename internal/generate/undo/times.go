@@ -87,7 +87,7 @@ func (t *table) formatProbes(operation model.Operation) (statements string) {
 		rowQuery := fmt.Sprintf("SELECT t.tableoid, t.ctid, t.%[1]s, u.ctid FROM %[2]s t JOIN %[3]s u ON %[4]s\n          WHERE u.operation = '%[5]s' AND u.%[6]s IS NULL",
 			name, t.formatTarget(), t.changeTableName, t.formatColumns(t.Key, " AND ", "t.{column} = coalesce({new}, {old})"), operation, t.formatDataName(prefixProbed, column))
 		body := fmt.Sprintf(`DECLARE pgland_changes tid[]; BEGIN
-  FOR pgland_attempt IN 1..2 LOOP
+  FOR pgland_attempt IN 1..%[8]d LOOP
     pgland_changes := NULL;
     BEGIN
       WITH probed AS (
@@ -100,7 +100,8 @@ func (t *table) formatProbes(operation model.Operation) (statements string) {
     EXCEPTION WHEN OTHERS THEN END;
     UPDATE %[6]s SET %[7]s = true WHERE ctid = ANY (pgland_changes);
   END LOOP;
-END`, t.formatTarget(), name, probeTime, rowQuery, t.formatClockTest(column, "t."+name, probeClock), t.changeTableName, t.formatDataName(prefixProbed, column))
+END`, t.formatTarget(), name, probeTime, rowQuery, t.formatClockTest(column, "t."+name, probeClock), t.changeTableName, t.formatDataName(prefixProbed, column),
+			t.countProbeAttempts(column))
 		statements += "\n-- An update that is rolled back shows the rows in which a trigger always sets this column to the current time.\nDO " + syntax.QuoteLiteral(body) + ";\n"
 	}
 	return statements

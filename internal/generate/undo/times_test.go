@@ -142,3 +142,28 @@ func TestUndoFiresAColumnTriggerOnlyForTheRowsThatNeedItsColumn(t *testing.T) {
 		}),
 	})
 }
+
+func TestUndoRefusesAClockColumnThatALaterTriggerAssigns(t *testing.T) {
+	cases := map[string]undoCase{}
+	for name, body := range map[string]string{
+		"column assignment": `NEW.paid_at := OLD.paid_at; RETURN NEW`,
+		"row assignment":    `NEW := OLD; RETURN NEW`,
+		"RETURN OLD":        `RETURN OLD`,
+	} {
+		cases[name] = buildInvoiceCase(`INSERT OR UPDATE`, `NEW.paid_at := now()`, undoCase{
+			schema: `CREATE FUNCTION keep_time() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + `; END';
+				CREATE TRIGGER z_keep_time BEFORE UPDATE ON invoices FOR EACH ROW WHEN (OLD.status = 'paid') EXECUTE FUNCTION keep_time()`,
+			change: `DELETE FROM invoices WHERE id = 1`, expected: `column "paid_at" of row id=1`,
+		})
+	}
+	runUndoCases(t, cases)
+}
+
+func TestUndoRefusesATimeThatATriggerReplacesOnlyIfAssigned(t *testing.T) {
+	const replaceTime = `IF NEW.paid_at IS DISTINCT FROM OLD.paid_at THEN NEW.paid_at := now(); END IF`
+	update := undoCase{change: `UPDATE invoices SET paid_at = now() WHERE id = 1`, expected: `column "paid_at" of row id=1`}
+	runUndoCases(t, map[string]undoCase{
+		"comparison in the function": buildInvoiceCase(`UPDATE`, replaceTime, update),
+		"UPDATE OF the column":       buildInvoiceCase(`UPDATE OF paid_at`, `NEW.paid_at := now()`, update),
+	})
+}
