@@ -25,6 +25,10 @@ func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
 		{plainSQL, `UPDATE wallets SET id = 21 WHERE id = 3000`, model.ReasonDrift},
 		{plainSQL, `UPDATE wallets SET id = 9000 WHERE id = 3000`, model.ReasonDrift},
 		{partitionedSQL, `UPDATE wallets SET id = 3001 WHERE id = 20`, model.ReasonDrift},
+		{plainSQL, `WITH deleted AS (DELETE FROM wallets WHERE id = 20 RETURNING points) INSERT INTO wallets SELECT 3001, points FROM deleted`, model.ReasonDrift},
+		{plainSQL, `INSERT INTO wallets VALUES (21); DELETE FROM wallets WHERE id = 3000`, model.ReasonDrift},
+		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (20, 1), (3000, 0), (9000, 1)`, ""},
+		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (9000, 1)`, ""},
 		{plainSQL, `UPDATE wallets SET id = id + 1 WHERE id IN (20, 3000)`, ""},
 	} {
 		h.execute(`DROP TABLE IF EXISTS wallets; ` + test.schemaSQL + `; INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
@@ -41,8 +45,37 @@ func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
 	}
 }
 
-// This is expected to fail: the change feed of a new leader omits the commits before its start.
+// The change feed of a new leader omits the commits before its start. The first part has committed, and is not confirmed.
 func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	for _, test := range []struct {
+		source         string
+		customerSQL    string
+		expectedReason model.Reason
+	}{
+		{pointSource, `UPDATE wallets SET id = 3001 WHERE id = 20`, model.ReasonDrift},
+		{pointSource, `UPDATE wallets SET id = 21 WHERE id = 3000`, model.ReasonDrift},
+		{pointSource, `UPDATE wallets SET id = 9000 WHERE id = 3000`, model.ReasonDrift},
+		{pointSource, `UPDATE wallets SET status = 'open'; DELETE FROM wallets WHERE id = 20; INSERT INTO wallets VALUES (9000, 1)`, ""},
+		{batchWallets + `DELETE FROM wallets`, `UPDATE wallets SET status = 'open'`, ""},
+	} {
+		h.execute(`DROP TABLE IF EXISTS wallets; CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text);
+			INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
+		id := h.rehearseAfter("", test.source).ID
+		h.restartServer("landing_after_commit=kill")
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForFailpoint()
+		h.execute(test.customerSQL)
+		h.startServer(h.Servers[0])
+		h.landWithReason(id, test.expectedReason)
+		require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points > 1 OR points = 0 AND $1", test.expectedReason == ""), test.customerSQL)
+	}
+}
+
+// This is expected to fail: the digest of the remaining keys is unchanged.
+func TestSeriesStopsAtKeysThatAreExchangedWithoutALeader(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text); INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
@@ -51,14 +84,30 @@ func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
 	_, err := h.api.RequestLanding(h.ctx, id)
 	require.NoError(t, err)
 	h.waitForFailpoint()
-	h.execute(`UPDATE wallets SET id = 3001 WHERE id = 20`)
+	h.execute(`UPDATE wallets SET id = 0 WHERE id = 20; UPDATE wallets SET id = 20 WHERE id = 3000; UPDATE wallets SET id = 3000 WHERE id = 0`)
 	h.startServer(h.Servers[0])
 	proposal, err := h.api.Land(h.ctx, id, nil)
 	require.NoError(t, err)
 	if proposal.State == model.StateLanded {
+		require.EqualValues(t, 2, h.queryInteger("SELECT points FROM wallets WHERE id = 3000"))
 		t.Skip("expected failure: the series has changed the moved row twice")
 	}
 	require.Equal(t, model.ReasonDrift, proposal.Reason)
+}
+
+func TestSeriesIsRefusedIfItsQueryForKeysFails(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.contention_timeout = '5s'")
+	h.createWallets()
+	h.execute(`CREATE TABLE errors (code text); CREATE FUNCTION require_no_error() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+		BEGIN IF EXISTS (TABLE errors) THEN RAISE 'suspended' USING ERRCODE = (TABLE errors); END IF; RETURN true; END $$;
+		ALTER TABLE wallets ENABLE ROW LEVEL SECURITY; CREATE POLICY is_active ON wallets USING (require_no_error())`)
+	for _, code := range []string{"P0001", "40001"} {
+		h.execute(`DELETE FROM errors`)
+		id := h.rehearseAfter("", pointSource).ID
+		h.execute(`INSERT INTO errors VALUES ('` + code + `')`)
+		require.Equal(t, code, h.landWithReason(id, model.ReasonSQLError).Verdict.Refusal.SQLState)
+	}
 }
 
 // The series is paused, so no part examines the move. The verdict must not depend on the leader's memory.

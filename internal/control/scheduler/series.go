@@ -1,12 +1,17 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
@@ -24,6 +29,10 @@ type seriesJob struct {
 	session  *execution.Session
 	division *series.Division
 	progress string
+	// parts is the argument from which the last step was found.
+	parts []series.Part
+	// failingSince is the time of the first of the consecutive queries for keys that have failed, or zero.
+	failingSince time.Time
 }
 
 // dispatchLanding works on a claimed proposal, which may be a series.
@@ -72,16 +81,20 @@ func (j *seriesJob) run(ctx context.Context) error {
 		if err == nil && !step.IsComplete && step.Landed.ID != "" {
 			err = j.verifyLandedKeys(step.Landed)
 		}
+		isStreaming, isComplete := j.getMoveGuard(j.ProposalID).GetCoverage()
+		hasGap := isStreaming && !isComplete
 		switch {
 		case err != nil:
 		case step.IsComplete:
 			return j.finishSeries(ctx)
 		case step.FailedID != "":
 			return j.refuseSeries(ctx, step)
-		case step.KeyCount > 0 && j.session == nil:
+		case (step.KeyCount > 0 || hasGap) && j.session == nil:
 			err = j.openSession(ctx) // The step can be outdated after the wait for a slot.
+		case hasGap:
+			err = j.handleKeyQueryError(ctx, step, j.verifyRemainingKeys(ctx, step))
 		case step.KeyCount > 0:
-			err = j.addPart(ctx, step)
+			err = j.handleKeyQueryError(ctx, step, j.addPart(ctx, step))
 		default:
 			err = j.closeSessionIfPaused(ctx)
 			select {
@@ -165,6 +178,10 @@ func (j *seriesJob) findNextStep(ctx context.Context) (series.Step, error) {
 	if err != nil {
 		return series.Step{}, err
 	}
+	j.parts = parts
+	if len(parts) > 0 {
+		j.getMoveGuard(j.ProposalID).SetEnd(parts[len(parts)-1].Range.End)
+	}
 	step := series.FindNextStep(parts, j.rehearsed)
 	progress := describeLandedKeys(step.Landed)
 	if progress == j.progress {
@@ -179,6 +196,46 @@ func (j *seriesJob) verifyLandedKeys(landed series.Part) error {
 	err := j.getMoveGuard(j.ProposalID).VerifyLandedRange(*landed.Range)
 	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
 		refusal.Message = fmt.Sprintf("the series stopped, and %s: %s", describeLandedKeys(landed), refusal.Message)
+	}
+	return err
+}
+
+// verifyRemainingKeys lets the parts commit again after an interruption of the change feed, or returns a *model.Refusal.
+func (j *seriesJob) verifyRemainingKeys(ctx context.Context, step series.Step) error {
+	err := j.getMoveGuard(j.ProposalID).CloseGap(ctx, j.Pool, func() error {
+		return j.division.VerifyRemainingKeys(ctx, j.session.GetConnection(), j.parts)
+	})
+	if errors.Is(err, changefeed.ErrNotStreaming) {
+		return clock.Sleep(ctx, pollInterval)
+	}
+	if _, isRefusal := errors.AsType[*model.Refusal](err); !isRefusal {
+		return err
+	}
+	// A part that has committed since step.Landed can have deleted keys.
+	var isOutdated bool
+	queryError := j.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.proposals WHERE series_id = $1 AND state = 'landed' AND part_number > $2)`,
+		j.ProposalID, step.Landed.Number).Scan(&isOutdated)
+	if queryError != nil || isOutdated {
+		return cmp.Or(queryError, clock.Sleep(ctx, pollInterval))
+	}
+	return err
+}
+
+// handleKeyQueryError takes the result of work that queries keys. It returns nil to repeat that work after
+// a transient SQL error, until those have lasted for contention_timeout.
+func (j *seriesJob) handleKeyQueryError(ctx context.Context, step series.Step, err error) error {
+	if failure, isSQLError := errors.AsType[*pgconn.PgError](err); isSQLError {
+		j.failingSince = cmp.Or(j.failingSince, time.Now())
+		if time.Since(j.failingSince) < j.Config.ContentionTimeout.Duration() {
+			j.Logger.Warn("cannot list the keys of a series", "proposal", j.ProposalID, "sqlstate", failure.Code)
+			j.closeSession()
+			return clock.Sleep(ctx, pollInterval)
+		}
+		err = &model.Refusal{Reason: model.ReasonSQLError, SQLState: failure.Code, Message: "the query for its keys has failed for contention_timeout: " + failure.Message}
+	}
+	j.failingSince = time.Time{}
+	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+		refusal.Message = fmt.Sprintf("the series stopped, and %s: %s", describeLandedKeys(step.Landed), refusal.Message)
 	}
 	return err
 }
@@ -202,6 +259,7 @@ func (j *seriesJob) addPart(ctx context.Context, step series.Step) error {
 	if err != nil {
 		return err
 	}
+	j.getMoveGuard(j.ProposalID).SetEnd(keyRange.End)
 	source, err := j.division.FormatPart(keyRange)
 	if err != nil {
 		return err

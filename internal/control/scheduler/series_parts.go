@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
@@ -132,13 +134,22 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	keyRange := getKeyRange(j.Job)
 	request.VerifyBeforeCommit = func(ctx context.Context, querier catalog.Querier) error {
 		err := guard.VerifyPart(ctx, querier, keyRange)
-		if errors.Is(err, series.ErrKeyMoved) {
+		if errors.Is(err, series.ErrKeyMoved) || errors.Is(err, changefeed.ErrNotStreaming) {
 			return &landing.ContentionError{Kind: landing.ContentionConflict, Detail: err.Error()}
 		}
 		return err
 	}
-	return nil
+	// Attempts would fail, and so divide the part, until the series has verified its keys.
+	for deadline := time.Now().Add(j.Config.ContentionTimeout.Duration()); err == nil && time.Now().Before(deadline); {
+		if _, isComplete := guard.GetCoverage(); isComplete {
+			break
+		}
+		err = clock.Sleep(ctx, keyVerificationPollInterval)
+	}
+	return err
 }
+
+const keyVerificationPollInterval = 20 * time.Millisecond
 
 // getMoveGuard returns the guard of a series, which closeMoveGuards closes.
 func (s *Scheduler) getMoveGuard(seriesID string) *series.MoveGuard {

@@ -180,13 +180,22 @@ func (x *Index) ApplyChange(change *changefeed.Change) {
 }
 
 // CommitTransaction implements [changefeed.Consumer].
-func (x *Index) CommitTransaction(changefeed.Transaction) {}
+func (x *Index) CommitTransaction(changefeed.Transaction) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, watch := range x.moveWatches {
+		watch.endTransaction()
+	}
+}
 
 // EndCoverage implements [changefeed.Consumer].
 func (x *Index) EndCoverage(cause error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.coverage, x.router = nil, newRouter(liveBucketBits)
+	for _, watch := range x.moveWatches {
+		watch.endTransaction()
+	}
 	for watch := range x.watches {
 		watch.coverage = nil
 		watch.trackedTables = nil

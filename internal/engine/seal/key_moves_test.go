@@ -25,7 +25,7 @@ func TestMoveWatchIgnoresTheSummaryOfOneTransaction(t *testing.T) {
 	defer watch.Close()
 	watch.SetSource(seal.MoveSource{KeySource: seal.KeySource{Leaves: []uint32{20000}, Columns: []string{"id"}}})
 	_, _, err := watch.TakeMoves(t.Context(), 7)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, changefeed.ErrNotStreaming)
 	for _, transactionID := range []uint64{7, 8} {
 		index.BeginTransaction(changefeed.Transaction{ID: transactionID})
 		index.ApplyChange(&changefeed.Change{Operation: changefeed.OperationKeyless, RelationOID: 20000})

@@ -225,7 +225,7 @@ func (r KeyRange) Describe() string {
 	return formatted
 }
 
-// convertQueryError returns a refusal if the role's query for keys is invalid or not permitted.
+// convertQueryError returns a refusal if the role's query for keys fails with an error that is not transient.
 func convertQueryError(err error, key Key) error {
 	failure, isSQLError := errors.AsType[*pgconn.PgError](err)
 	if isSQLError && failure.Code == pgerrcode.ReadOnlySQLTransaction {
@@ -235,7 +235,8 @@ func convertQueryError(err error, key Key) error {
 			Hint:    "Remove `-- pgland:batch` to land the file atomically.",
 		}
 	}
-	if !isSQLError || !strings.HasPrefix(failure.Code, "42") {
+	if !isSQLError || failure.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(failure.Code) ||
+		strings.HasPrefix(failure.Code, "XX") || strings.HasPrefix(failure.Code, "PL") { // PostgreSQL's and pgland's own errors.
 		return err
 	}
 	return &model.Refusal{

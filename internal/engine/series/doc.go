@@ -15,4 +15,5 @@
 //  5. Only the forms in restrict.go are divided, and only if no part can read what another
 //     writes. [Division.Rehearse] also compares the parts with the file on a branch.
 //  6. No part commits after the change feed has delivered a change of a key across the cursor. See key_moves.go.
+//  7. After an interruption of the feed, no part commits until the remaining keys are verified. See key_digest.go.
 package series

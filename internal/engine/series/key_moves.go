@@ -10,11 +10,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/seal"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
 	"github.com/pgland/pgland/model"
 )
 
@@ -30,6 +34,8 @@ type MoveGuard struct {
 	showsKeys bool
 	// harmfulMove is the first that stops the series, or nil.
 	harmfulMove *seal.KeyMove
+	// end is [KeyRange.End], or nil before the first range is known.
+	end atomic.Pointer[[]string]
 }
 
 // NewMoveGuard returns a guard that observes nothing before [MoveGuard.SetDivision]. The caller must close it.
@@ -62,12 +68,37 @@ func (g *MoveGuard) SetDivision(division *Division) {
 	if g.order == nil { // The series stops if the key's definition changes.
 		g.order = newKeyOrder(division.table)
 	}
+	// A random key is not evidence of a move: each new row has an arbitrary position.
+	hasRandomKey := slices.ContainsFunc(division.key.Columns, func(name string) bool {
+		return division.table.Columns[division.table.FindColumn(name)].TypeOID == pgtype.UUIDOID
+	})
+	if order := g.order; !hasRandomKey && !slices.ContainsFunc(order, func(class filter.Class) bool { return !class.IsOrdered() }) {
+		source.CanReplaceKey = func(key []string) bool {
+			end := g.end.Load()
+			if end == nil || *end == nil {
+				return false
+			}
+			result, isKnown := order.compareKeys(key, *end)
+			return isKnown && result <= 0
+		}
+	}
 	if len(g.order) == len(source.Columns) {
 		g.watch.SetSource(source)
 	}
 }
 
-// VerifyPart returns [ErrKeyMoved] or a *model.Refusal unless the part for current may commit. querier is in its transaction.
+// SetEnd takes [KeyRange.End]. A row that is inserted beyond it is new, even if its transaction deletes another.
+func (g *MoveGuard) SetEnd(end []string) { g.end.Store(&end) }
+
+// GetCoverage is [seal.MoveWatch.GetCoverage]. No part can commit unless isComplete is true.
+func (g *MoveGuard) GetCoverage() (isStreaming, isComplete bool) { return g.watch.GetCoverage() }
+
+// CloseGap is [seal.MoveWatch.CloseGap].
+func (g *MoveGuard) CloseGap(ctx context.Context, querier catalog.Querier, verify func() error) error {
+	return g.watch.CloseGap(ctx, querier, verify)
+}
+
+// VerifyPart returns [ErrKeyMoved], changefeed.ErrNotStreaming or a *model.Refusal unless the part for current may commit. querier is in its transaction.
 func (g *MoveGuard) VerifyPart(ctx context.Context, querier catalog.Querier, current KeyRange) error {
 	var transactionID uint64
 	err := querier.QueryRow(ctx, `SELECT pg_catalog.pg_current_xact_id()`).Scan(&transactionID)

@@ -36,7 +36,11 @@ type KeyRange struct {
 	KeyCount int64 `json:"key_count"`
 	// LandedKeys is [model.Series.LandedKeys] once this range has landed. The store reads it.
 	LandedKeys string `json:"landed_keys"`
+	// Digests is nil for an empty table, and for a part that an earlier release has stored.
+	Digests *KeyDigests `json:"digests,omitempty"`
 }
+
+var keyTransactionOptions = pgx.TxOptions{BeginQuery: `BEGIN READ ONLY; SET LOCAL transaction_timeout = '30s'`}
 
 func (k Key) readSignature(ctx context.Context, querier catalog.Querier) (signature string, err error) {
 	err = querier.QueryRow(ctx, `
@@ -116,6 +120,9 @@ func (d *Division) FindNextRange(ctx context.Context, connection *pgx.Conn, prev
 		next.End = previous.End
 	}
 	err := d.completeRange(ctx, connection, &next, previous == nil)
+	if err == nil {
+		err = d.setKeyDigests(ctx, connection, previous, &next)
+	}
 	if failpoint.IsEnabled("defect_series_overlap") && previous != nil && next.IsLast {
 		next.Lower = previous.Lower
 	}
@@ -130,7 +137,7 @@ func (d *Division) completeRange(ctx context.Context, connection *pgx.Conn, next
 	if err != nil {
 		return err
 	}
-	transaction, err := connection.BeginTx(ctx, pgx.TxOptions{BeginQuery: `BEGIN READ ONLY; SET LOCAL transaction_timeout = '30s'`})
+	transaction, err := connection.BeginTx(ctx, keyTransactionOptions)
 	if err != nil {
 		return err
 	}
