@@ -216,17 +216,29 @@ UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AN
 	require.Contains(t, refused.Verdict.Refusal.Message, "can change a setting")
 }
 
-// This is expected to fail: a rolled-back execution of the data change has used the sequence's first values.
+// Neither the repeated executions of the rehearsal, nor the dry run and the failed attempts, may use a value.
 func TestMigrationSeedsANewTableFromItsFirstSerialValue(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	h.createOwnedWallets()
-	h.landWithReason(h.rehearseAfter("", `-- pgland:migration
+	id := h.rehearseAfter("", `-- pgland:migration
 CREATE TABLE roles (id serial PRIMARY KEY, name text NOT NULL);
-ALTER TABLE wallets ADD role_id int;
+CREATE TABLE ranks (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+CREATE TABLE grants (role_id int REFERENCES roles);
 INSERT INTO roles (name) VALUES ('member'), ('admin');
-UPDATE wallets SET role_id = 1 WHERE id <= 2;`).ID, "")
-	if firstID := h.queryInteger("SELECT min(id) FROM roles"); firstID != 1 {
-		t.Skipf("expected failure: the first role has the id %d, expected 1", firstID)
-	}
+INSERT INTO grants VALUES (1);
+UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+ALTER TABLE wallets ADD role_id int NOT NULL DEFAULT 1 REFERENCES roles;
+INSERT INTO roles (name) VALUES ('owner');
+INSERT INTO ranks DEFAULT VALUES;
+UPDATE wallets SET role_id = 3 WHERE id <= 2;`).ID
+	lock := h.lockRows("accounts WHERE id = 1")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT true FROM pgland.attempts JOIN pgland.proposals ON id = proposal_id WHERE series_id = $1 AND part_number = 4 AND attempt ->> 'stage' = 'landing'`, id)
+	require.NoError(t, lock.Rollback(h.ctx))
+	h.landWithReason(id, "")
+	require.EqualValues(t, 3, h.queryInteger("SELECT max(id) FROM roles"))
+	require.EqualValues(t, 1, h.queryInteger("SELECT max(id) FROM ranks"))
+	require.EqualValues(t, 4, h.queryInteger("SELECT nextval('roles_id_seq')"))
 }

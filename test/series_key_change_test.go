@@ -58,7 +58,7 @@ func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
 		{pointSource, `UPDATE wallets SET id = 21 WHERE id = 3000`, model.ReasonDrift},
 		{pointSource, `UPDATE wallets SET id = 9000 WHERE id = 3000`, model.ReasonDrift},
 		{pointSource, `UPDATE wallets SET status = 'open'; DELETE FROM wallets WHERE id = 20; INSERT INTO wallets VALUES (9000, 1)`, ""},
-		{batchWallets + `DELETE FROM wallets`, `UPDATE wallets SET status = 'open'`, ""},
+		{batchWallets + `DELETE FROM wallets`, `UPDATE wallets SET status = status`, ""},
 	} {
 		h.execute(`DROP TABLE IF EXISTS wallets; CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text);
 			INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)

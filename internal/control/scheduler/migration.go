@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/schemastep"
@@ -125,6 +126,7 @@ func (j *landingJob) applyMigrationLimits(ctx context.Context, request *landing.
 	if err != nil {
 		return err
 	}
+	request.IsolatedSequences = approved.sequences
 	hasAllRows := request.AuthorResult.HasAllRows
 	request.AuthorResult = approved.Result
 	request.AuthorResult.HasAllRows = hasAllRows
@@ -140,7 +142,8 @@ func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, e
 		return rehearsedChange{}, err
 	}
 	var several struct {
-		Changes map[int]rehearsedChange `json:"migration_changes"`
+		Changes   map[int]rehearsedChange             `json:"migration_changes"`
+		Sequences map[int]execution.SequencePositions `json:"migration_sequences"`
 	}
 	err = json.Unmarshal(stored.Evidence, &several)
 	if err != nil {
@@ -148,14 +151,20 @@ func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, e
 	}
 	if several.Changes == nil {
 		evidence, err := rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
-		return rehearsedChange{Result: stored.Report.Result, Baseline: evidence.Baseline}, err
+		change := rehearsedChange{Result: stored.Report.Result, Baseline: evidence.Baseline}
+		for _, positions := range several.Sequences {
+			change.sequences = positions
+		}
+		return change, err
 	}
 	parts, err := j.Store.ListCurrentParts(ctx, j.SeriesID)
 	index := slices.IndexFunc(parts, func(part store.Part) bool { return part.ID == j.ProposalID })
 	if index < 0 {
 		return rehearsedChange{}, cmp.Or(err, store.ErrLeaseLost)
 	}
-	return several.Changes[parts[index].Number], nil
+	change := several.Changes[parts[index].Number]
+	change.sequences = several.Sequences[parts[index].Number]
+	return change, nil
 }
 
 // isKeyRangePart reports whether job is a part of a series that has a range of keys.

@@ -30,12 +30,16 @@ type migrationEvidence struct {
 	Parts []*schemastep.Step `json:"migration_parts"`
 	// Changes is by the part's number. It is nil unless the file has several data changes.
 	Changes map[int]rehearsedChange `json:"migration_changes,omitempty"`
+	// Sequences has, by the part's number, the new sequences that a data change uses, with their positions before it.
+	Sequences map[int]execution.SequencePositions `json:"migration_sequences,omitempty"`
 }
 
 // rehearsedChange is what the drift limit and the overwrite rule compare a data change with.
 type rehearsedChange struct {
 	Result   model.Result       `json:"result"`
 	Baseline overwrite.Baseline `json:"baseline"`
+	// sequences is its entry of [migrationEvidence.Sequences].
+	sequences execution.SequencePositions
 }
 
 // migrationRehearsal commits the parts of a file on the branch, in their order.
@@ -60,6 +64,7 @@ func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequ
 	for _, section := range file.Migration.Sections {
 		r.schema.FileStatements = append(r.schema.FileStatements, section.SchemaStatements...)
 	}
+	r.evidence.Sequences = map[int]execution.SequencePositions{}
 	if len(file.Migration.ListChangeSources()) > 1 {
 		r.evidence.Changes = map[int]rehearsedChange{}
 	}
@@ -163,9 +168,14 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	if err != nil {
 		return store.Update{}, rehearsal.Evidence{}, err
 	}
+	sequences, err := r.schema.ReadNewSequences(ctx, session.GetConnection())
+	if err != nil {
+		return store.Update{}, rehearsal.Evidence{}, err
+	}
 	isCommitted := false
 	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
-		ValidateEffect: r.Effects.ValidateEffect,
+		ValidateEffect: r.Effects.ValidateEffect, IsolatedSequences: sequences,
+		Inspectors: []func(*rehearsal.Rehearsal) error{func(*rehearsal.Rehearsal) error { return r.recordUsedSequences(ctx, session, sequences) }},
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
 			isCommitted = len(laterSections) > 0 && rehearsed.FailedCheck == nil
 			if !isCommitted {
@@ -189,4 +199,17 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	update, err := r.buildRehearsalUpdate(ctx, r.request.Job, r.request.AppliedIDs, session, rehearsed, r.request.Branch)
 	update.ReadAccess = nil // The new tables have other OIDs on the primary.
 	return update, rehearsed.Evidence, err
+}
+
+// recordUsedSequences follows the first execution of the next part. initial has the positions that preceded it.
+func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *execution.Session, initial execution.SequencePositions) error {
+	current, err := r.schema.ReadNewSequences(ctx, session.GetConnection())
+	used := maps.Clone(initial)
+	maps.DeleteFunc(used, func(name string, position *int64) bool {
+		return current[name] == nil || position != nil && *position == *current[name]
+	})
+	if len(used) > 0 {
+		r.evidence.Sequences[len(r.parts)+1] = used
+	}
+	return err
 }

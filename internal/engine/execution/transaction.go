@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"math"
 	mathrand "math/rand/v2"
@@ -38,6 +39,8 @@ type Options struct {
 	KeptWriteLimit WriteLimit
 	// RehearsedRows is optional. It has the stored rows of the first rehearsal, which QueueRowLog does not repeat.
 	RehearsedRows rowlog.Dictionary
+	// IsolatedSequences are locked, and restored by a rollback, if they still have these positions.
+	IsolatedSequences SequencePositions
 	// WatchKey, unless it is 0, is an advisory lock to hold until the transaction ends.
 	WatchKey int64
 	// ValidateEffect returns an error for an effect that cannot be delivered.
@@ -133,6 +136,13 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 		batch.Queue(`SELECT pgland.lock_user_functions()`)
 	}
 	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, options.WatchKey)
+	if len(options.IsolatedSequences) > 0 {
+		positions, err := json.Marshal(options.IsolatedSequences)
+		if err != nil {
+			return transaction, err
+		}
+		batch.Queue(`SELECT pgland.isolate_sequences($1)`, string(positions))
+	}
 	return transaction, transaction.Send(ctx, batch)
 }
 
@@ -203,3 +213,6 @@ func (t *Transaction) SetRecording(isRecording bool) {
 		t.tracer = t.startedTracer
 	}
 }
+
+// SequencePositions has the last value of each sequence by its quoted name, or nil for one that has returned none.
+type SequencePositions map[string]*int64

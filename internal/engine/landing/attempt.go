@@ -131,6 +131,9 @@ func (a *attempt) waitForBudget(ctx context.Context) error {
 // runGuarded calls body inside a guarded transaction, and rolls back unless body has committed.
 func (a *attempt) runGuarded(ctx context.Context, options execution.Options, body func(context.Context) error) error {
 	options.ValidateEffect = a.lander.ValidateEffect
+	if a.request.Staged == nil {
+		options.IsolatedSequences = a.request.IsolatedSequences
+	}
 	if a.request.Staged == nil && a.request.AuthorResult.HasAllRows {
 		options.KeptWriteLimit = execution.RowLogLimit
 		options.RehearsedRows = a.request.AuthorRows

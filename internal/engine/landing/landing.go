@@ -48,6 +48,8 @@ type Request struct {
 	VerifyInFence func(context.Context) error
 	// VerifyBeforeCommit is VerifyInFence for a test that needs no closed gate. It follows the last step, in the attempt's transaction.
 	VerifyBeforeCommit func(context.Context, catalog.Querier) error
+	// IsolatedSequences is [execution.Options.IsolatedSequences] for each attempt and dry run in place.
+	IsolatedSequences execution.SequencePositions
 	// Staged, if set, has executed some of File's steps in other transactions.
 	Staged Staged
 }

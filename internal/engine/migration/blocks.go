@@ -1,18 +1,24 @@
 package migration
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/sql/schemastep"
 	"github.com/pgland/pgland/model"
 )
 
+// listFunctionSourcesSQL gives a function in another language than SQL or PL/pgSQL the body of dynamic SQL. It omits the compiled ones of extensions.
 const listFunctionSourcesSQL = `
-	SELECT pgland.escape_text(proname), pgland.escape_text(coalesce(pg_get_function_sqlbody(p.oid), prosrc)) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-	WHERE pgland.is_user_schema(nspname) AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`
+	SELECT pgland.escape_text(proname), CASE WHEN lanname IN ('sql', 'plpgsql') OR prokind = 'a'
+	  THEN pgland.escape_text(concat_ws(E'\n', coalesce(pg_get_function_sqlbody(p.oid), prosrc), pg_get_expr(proargdefaults, 0))) ELSE 'EXECUTE' END
+	FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+	WHERE pgland.is_user_schema(nspname) AND NOT EXISTS (
+	  SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND (deptype = 'i' OR deptype = 'e' AND lanname IN ('c', 'internal')))`
 
 const divisionHint = "Write COMMIT between them to accept that gap, with a BEGIN after it if the file has a later COMMIT. Or reorder them: " +
 	"new objects and their rows first, then triggers and defaults, then the backfill of the new columns, and then constraints and indexes."
@@ -25,6 +31,16 @@ func (r *Rehearser) getBlock(transactionNumber int) *schemastep.Block {
 		r.blocks[transactionNumber] = &schemastep.Block{}
 	}
 	return r.blocks[transactionNumber]
+}
+
+// loadBlockCode reads the code that the block's data statements are compared with.
+func loadBlockCode(ctx context.Context, current *session, block *schemastep.Block) (err error) {
+	block.Functions, err = queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.FunctionSource], listFunctionSourcesSQL)
+	if err != nil {
+		return err
+	}
+	block.ImplicitUses, err = queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.ImplicitUse], schemastep.ImplicitUsesQuery)
+	return err
 }
 
 // CheckChange takes the [proposal.MigrationSection.BlockStatements] that follow Apply. It returns a

@@ -256,3 +256,88 @@ func TestBlockIsRefusedIfAWriteCanReadAColumnBeforeItsBackfill(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockIsRefusedIfUnnamedCodeCanReadAColumnBeforeItsBackfill(t *testing.T) {
+	const operatorSQL = `CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = get_total);`
+	t.Parallel()
+	buildTriggerSQL := func(body string) string {
+		return `CREATE FUNCTION pay_bonus() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + body + `; RETURN NEW; END$$;
+			CREATE TRIGGER pay_bonus BEFORE UPDATE OF balance ON accounts FOR EACH ROW EXECUTE FUNCTION pay_bonus()`
+	}
+	for name, test := range map[string]struct {
+		setupSQL, sql string
+		isRefused     bool
+	}{
+		"operator":            {operatorSQL, buildTriggerSQL(`NEW.balance := ### 1`), true},
+		"operator in default": {operatorSQL, `ALTER TABLE accounts ALTER balance SET DEFAULT ### 1`, true},
+		"cast": {`CREATE FUNCTION convert_state(state) RETURNS int STABLE LANGUAGE sql RETURN get_total(1); CREATE CAST (state AS int) WITH FUNCTION convert_state AS ASSIGNMENT`,
+			buildTriggerSQL(`NEW.balance := NEW.state`), true},
+		"aggregate": {`CREATE FUNCTION add_total(int, int) RETURNS int LANGUAGE sql RETURN get_total(1); CREATE AGGREGATE sum_totals(int) (SFUNC = add_total, STYPE = int)`,
+			buildTriggerSQL(`NEW.balance := (SELECT sum_totals(1))`), true},
+		"domain default":         {`CREATE DOMAIN total AS int DEFAULT get_total(1); ALTER TABLE events ADD total total`, buildTriggerSQL(`INSERT INTO events (id) VALUES (1)`), true},
+		"new column of a domain": {`CREATE DOMAIN total AS int DEFAULT get_total(1)`, `ALTER TABLE events ADD total total`, true},
+		"column default":         {`ALTER TABLE events ALTER amount SET DEFAULT get_total(1)`, buildTriggerSQL(`INSERT INTO events (id) VALUES (1)`), true},
+		"argument default":       {`CREATE FUNCTION get_bonus(total int DEFAULT get_total(1)) RETURNS int LANGUAGE sql RETURN total`, buildTriggerSQL(`NEW.balance := get_bonus()`), true},
+		"rule": {`CREATE RULE add_total AS ON INSERT TO events DO ALSO INSERT INTO ledger (day, amount) VALUES (1, get_total(1))`,
+			buildTriggerSQL(`INSERT INTO events (id) VALUES (1)`), true},
+		"partition default": {`ALTER TABLE ledger_1 ADD CHECK (get_total(1) > 0)`, buildTriggerSQL(`INSERT INTO ledger (day) VALUES (1)`), true},
+		"cascade":           {`CREATE TABLE offers (plan_id int DEFAULT get_total(1) REFERENCES plans ON DELETE SET DEFAULT)`, buildTriggerSQL(`DELETE FROM plans WHERE id = 9`), true},
+		"unrelated default": {`ALTER TABLE events ALTER amount SET DEFAULT get_total(1)`, buildTriggerSQL(`NEW.number := NEW.id`), false},
+		"foreign keys": {`ALTER TABLE events ADD FOREIGN KEY (account_id) REFERENCES accounts; ALTER TABLE accounts ADD FOREIGN KEY (plan_id) REFERENCES plans ON DELETE CASCADE`,
+			buildTriggerSQL(`INSERT INTO events (id) SELECT max(id) FROM plans; NEW.number := NEW.id`), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			runPsql(t, f.branch, `CREATE FUNCTION get_total(int) RETURNS int STABLE LANGUAGE plpgsql AS
+				$$BEGIN RETURN (SELECT sum(length(a::text)) FROM public.accounts a); END$$;`+test.setupSQL)
+			err := f.rehearseMigration(`BEGIN; ALTER TABLE accounts ADD number int;` + test.sql + `; UPDATE accounts SET number = id WHERE number IS NULL; COMMIT`)
+			if test.isRefused {
+				require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "could read a column that is not filled yet")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+// A trigger that copies NEW.* from one table to the other would fail between two parts.
+func TestNewColumnsOfATableAndItsHistoryShareAFence(t *testing.T) {
+	const setupSQL = `
+		CREATE TABLE plan_history (operation text, LIKE plans);
+		CREATE FUNCTION write_history() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO plan_history SELECT TG_OP, NEW.*; RETURN NULL; END';
+		CREATE TRIGGER write_history AFTER UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION write_history();`
+	f := newFixture(t)
+	f.runPsqlOnBoth(setupSQL)
+	reference := installtest.NewDatabase(t, schemaSQL)
+	runPsql(t, reference, setupSQL)
+	for _, test := range []struct {
+		sql       string
+		stepCount int
+	}{
+		{`ALTER TABLE plans ADD note text; ALTER TABLE plan_history ADD note text`, 1},
+		{`ALTER TABLE plans ADD a int UNIQUE; ALTER TABLE events ADD a int; ALTER TABLE plans ADD b int; CREATE INDEX ON plans (b);
+		  ALTER TABLE plan_history ADD a int; ALTER TABLE plan_history ADD b int`, 4},
+		{`ALTER TABLE plans ADD c int; CREATE DOMAIN amount AS int; ALTER TABLE plan_history ADD c amount`, 1},
+		{`ALTER TABLE plans ADD d int; ALTER TABLE plans ALTER name SET DEFAULT ''; ALTER TABLE plan_history ADD d int`, 2},
+		{`ALTER TABLE accounts ADD tenant_id int; ALTER TABLE events ADD tenant_id int`, 2},
+	} {
+		steps, err := f.newRehearser().Apply(t.Context(), f.parseMigration("BEGIN;" + test.sql + "; COMMIT").Sections[0].SchemaStatements)
+		require.NoError(t, err, test.sql)
+		require.Len(t, steps, test.stepCount, test.sql)
+		for _, step := range steps {
+			require.NoError(t, f.lander.Land(t.Context(), f.newRequest(step)))
+			runPsql(t, f.primary, `BEGIN; UPDATE plans SET name = name; ROLLBACK`)
+		}
+		runPsql(t, reference, test.sql)
+		require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary), test.sql)
+	}
+}
+
+func TestUniqueIndexWithAWeakerPredicateIsRefused(t *testing.T) {
+	f := newFixture(t)
+	runPsql(t, f.branch, `CREATE UNIQUE INDEX ON events (id) WHERE amount > 0 AND account_id > 0`)
+	for _, sql := range []string{`ALTER TABLE events ADD UNIQUE (id)`, `CREATE UNIQUE INDEX ON events (id) WHERE account_id > 0`} {
+		require.Contains(t, requireRefusal(t, f.rehearseMigration(sql), model.ReasonUnsupported).Message, "ON CONFLICT")
+	}
+	require.NoError(t, f.rehearseMigration(`CREATE UNIQUE INDEX ON events (id) WHERE amount < 0`))
+}

@@ -45,9 +45,10 @@ type Rehearser struct {
 	// hasDefinedFunction is true after a CREATE FUNCTION or CREATE PROCEDURE.
 	hasDefinedFunction bool
 
-	initial        []schemastep.Object
-	statementCount int
-	hasStep        bool
+	// initial precedes the file, and current follows the steps so far.
+	initial, current []schemastep.Object
+	statementCount   int
+	hasStep          bool
 	// blocks is by [schemastep.Statement.TransactionNumber].
 	blocks map[int]*schemastep.Block
 }
@@ -127,12 +128,13 @@ func (r *Rehearser) applyGroup(ctx context.Context, current *session, statements
 	if err != nil {
 		return nil, err
 	}
+	r.current = actual
 	difference := schemastep.FindDifference(expected, actual)
 	if difference != "" {
 		return nil, explainArrangement(newStatementRefusal(statements[0], errors.New("its online steps give another schema: "+difference)), steps)
 	}
 	if statements[0].IsInBlock {
-		r.getBlock(statements[0].TransactionNumber).Functions, err = queryCatalog(ctx, current, pgx.RowToStructByPos[schemastep.FunctionSource], listFunctionSourcesSQL)
+		err = loadBlockCode(ctx, current, r.getBlock(statements[0].TransactionNumber))
 		if err != nil {
 			return nil, err
 		}

@@ -149,6 +149,8 @@ type Hooks struct {
 	StartBesideFile func(context.Context, Start) (stop func())
 	// Replay is called last, at the end of an execution of the file as written.
 	Replay func(*Rehearsal, *Replay) error
+	// IsolatedSequences return the same values in each execution. Those then have separate transactions.
+	IsolatedSequences execution.SequencePositions
 	// IsUnplanned ends the rehearsal after the Inspectors, and omits the keys and rows that only plans and reports need.
 	IsUnplanned bool
 }
@@ -166,6 +168,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	program.Dependencies = &execution.Dependencies{} // The analysis completes them.
 	defer session.Rollback(ctx)
 	options := execution.Options{IsRehearsal: true, RecordsAccesses: true, RecordsRows: true, ValidateEffect: hooks.ValidateEffect, MinTypedRowCount: getMinTypedRowCount()}
+	options.IsolatedSequences = hooks.IsolatedSequences
 	if !hooks.IsUnplanned {
 		options.RecordsKeys = true
 		options.KeptWriteLimit = execution.RowLogLimit
@@ -201,7 +204,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err != nil {
 		return nil, err
 	}
-	replay, err := startReplay(ctx, session, transaction, analysis.CanObserveSavepoints())
+	replay, err := startReplay(ctx, session, transaction, analysis.CanObserveSavepoints() || len(hooks.IsolatedSequences) > 0)
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,9 @@ type Block struct {
 	// Start precedes the first schema statement, and current follows the last one so far.
 	Start, current []Object
 	// Functions is from the same time as current. behaviorNames are in the steps of behaviorLine and later ones of its kind.
-	Functions     []FunctionSource
+	Functions []FunctionSource
+	// ImplicitUses is from the same time.
+	ImplicitUses  []ImplicitUse
 	behaviorNames []string
 	behaviorLine  int
 	viewLine      int
@@ -188,7 +190,7 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
 			b.behaviorNames = append(b.behaviorNames, step.effect.usedNames...)
 		}
-		if step.effect.storesValue || slices.ContainsFunc(step.effect.defaults, func(change defaultChange) bool { return change.usesState }) {
+		if step.effect.storesValue || slices.ContainsFunc(step.effect.defaults, func(change defaultChange) bool { return !change.isDrop }) {
 			b.lastDefaultLine = step.Line
 			b.defaultNames = append(b.defaultNames, step.effect.usedNames...)
 		}
@@ -209,7 +211,8 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 		}
 	}
 	b.current = after
-	return formCore(steps, b.removalLine > 0)
+	steps, err := formCore(steps, b.removalLine > 0)
+	return combineColumnAdditions(steps, after), err
 }
 
 // checkStep compares step with the block's earlier parts, from which a data change or a SET separates it.
@@ -395,7 +398,10 @@ func combineSteps(steps []Step) Step {
 	combined := steps[0]
 	dependencies := combined.Dependencies[0]
 	for _, step := range steps[1:] {
-		combined.LastLine = step.Line
+		combined.LastLine = max(combined.LastLine, step.Line, step.LastLine)
+		combined.effect.kind = max(combined.effect.kind, step.effect.kind)
+		combined.effect.extendedTables = slices.Concat(combined.effect.extendedTables, step.effect.extendedTables)
+		combined.effect.createdNames = slices.Concat(combined.effect.createdNames, step.effect.createdNames)
 		combined.Builds = slices.Concat(combined.Builds, step.Builds)
 		commit := &combined.Commit
 		commit.Statements = slices.Concat(commit.Statements, step.Commit.Statements)

@@ -12,6 +12,47 @@ import (
 // FunctionSource is the body of one of the application's functions.
 type FunctionSource struct{ Name, Body string }
 
+// ImplicitUse says that code which names Source, or any code if that is empty, can use Target without naming it.
+type ImplicitUse struct {
+	// Kind is that of Target: "function", "relation", "cascade" for a relation that only a write reaches,
+	// "domain" for a function in the default of the domain Source, or "column" for one that is generated from Source.
+	Kind           string
+	Source, Target string
+}
+
+// ImplicitUsesQuery takes its rows from pg_depend, so a kind of object that it does not list counts as reachable from any code.
+// It omits only the uses that [readSearch] finds in the text of a trigger or a function. Its search_path must have only pg_catalog.
+const ImplicitUsesQuery = `
+	WITH uses AS (
+	  SELECT classid, objid, refclassid, refobjid, refobjsubid, (
+	    SELECT min(refobjid) FROM pg_depend owner
+	    WHERE (owner.classid, owner.objid) = (d.classid, d.objid) AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')) AS table_oid
+	  FROM pg_depend d
+	  WHERE refobjid >= 16384 AND deptype = 'n' AND refclassid IN ('pg_proc'::regclass, 'pg_class'::regclass)
+	    AND classid NOT IN ('pg_trigger'::regclass, 'pg_event_trigger'::regclass)
+	    AND NOT EXISTS (SELECT FROM pg_proc WHERE classid = tableoid AND oid = objid AND prokind <> 'a')
+	    AND NOT EXISTS (SELECT FROM pg_constraint WHERE classid = tableoid AND oid = objid AND contype = 'f')
+	    AND NOT EXISTS (SELECT FROM pg_depend member WHERE (member.classid, member.objid) = (d.classid, d.objid) AND deptype = 'e')),
+	domain_defaults AS (
+	  SELECT t.oid AS type_oid, typname, proname FROM uses JOIN pg_type t ON classid = t.tableoid AND objid = t.oid AND typtype = 'd'
+	  JOIN pg_proc p ON refclassid = p.tableoid AND refobjid = p.oid),
+	names (kind, source, target) AS (
+	  SELECT 'function', coalesce((SELECT relname FROM pg_class WHERE oid = table_oid), ''), proname
+	  FROM uses JOIN pg_proc p ON refclassid = p.tableoid AND refobjid = p.oid WHERE pgland.is_user_schema((SELECT nspname FROM pg_namespace WHERE oid = pronamespace))
+	    AND NOT EXISTS (SELECT FROM domain_defaults WHERE classid = 'pg_type'::regclass AND type_oid = objid)
+	  UNION SELECT 'domain', typname, proname FROM domain_defaults
+	  UNION SELECT 'function', relname, proname FROM domain_defaults JOIN pg_attribute ON atttypid = type_oid JOIN pg_class c ON c.oid = attrelid
+	  UNION SELECT 'relation', source.relname, target.relname
+	  FROM uses JOIN pg_class source ON source.oid = table_oid JOIN pg_class target ON refclassid = target.tableoid AND refobjid = target.oid
+	  UNION SELECT 'relation', parent.relname, child.relname FROM pg_inherits JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid
+	  UNION SELECT 'cascade', source.relname, target.relname
+	  FROM pg_constraint JOIN pg_class source ON source.oid = confrelid JOIN pg_class target ON target.oid = conrelid
+	  WHERE confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')
+	  UNION SELECT 'column', source.attname, target.attname
+	  FROM uses JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute target ON (target.attrelid, target.attnum) = (adrelid, adnum)
+	  JOIN pg_attribute source ON refclassid = 'pg_class'::regclass AND (source.attrelid, source.attnum) = (refobjid, refobjsubid))
+	SELECT kind, pgland.escape_text(source), pgland.escape_text(target) FROM names`
+
 // triggerEventInsert is TRIGGER_TYPE_INSERT in CreateTrigStmt.Events.
 const triggerEventInsert = 1 << 2
 
@@ -21,15 +62,45 @@ type readSearch struct {
 	columns          []string
 	visitedFunctions map[string]bool
 	visitedRelations map[string]bool
+	visitedCascades  map[string]bool
 }
 
 // isReadByCode reports whether the block's triggers, replaced functions or defaults, or code that they reach, can read one of columns.
 func (b *Block) isReadByCode(columns []string) bool {
-	search := readSearch{b, columns, map[string]bool{}, map[string]bool{}}
-	return len(columns) > 0 && (slices.ContainsFunc(slices.Concat(b.behaviorNames, b.defaultNames), search.canReadInFunction) ||
+	if len(columns) == 0 || len(b.behaviorNames)+len(b.defaultNames) == 0 {
+		return false
+	}
+	for _, use := range b.ImplicitUses {
+		if use.Kind == "column" && slices.Contains(columns, use.Source) {
+			columns = append(columns, use.Target)
+		}
+	}
+	search := readSearch{b, columns, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	canReadInDomain := func(name string) bool { return search.canReadImplicitly(name, "domain", search.canReadInFunction) }
+	if search.canReadImplicitly("", "function", search.canReadInFunction) || slices.ContainsFunc(b.defaultNames, canReadInDomain) {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(b.behaviorNames, b.defaultNames), search.canReadInFunction) ||
 		slices.ContainsFunc(b.current, func(object Object) bool {
 			return object.Kind == kindTrigger && slices.Contains(b.behaviorNames, object.Name) && search.canReadInTrigger(object)
-		}))
+		})
+}
+
+// canReadImplicitly calls canRead for the target of each [ImplicitUse] with source and kind.
+func (s readSearch) canReadImplicitly(source, kind string, canRead func(target string) bool) bool {
+	return slices.ContainsFunc(s.block.ImplicitUses, func(use ImplicitUse) bool { return use.Source == source && use.Kind == kind && canRead(use.Target) })
+}
+
+// canReadInCascade examines the tables to which a write of the relation name can cascade.
+func (s readSearch) canReadInCascade(name string) bool {
+	return s.canReadImplicitly(name, "cascade", func(target string) bool {
+		return !s.visitedCascades[target] && s.visitCascade(target)
+	})
+}
+
+func (s readSearch) visitCascade(name string) bool {
+	s.visitedCascades[name] = true
+	return s.canReadInRelation(name) || s.canReadInCascade(name)
 }
 
 func parseTrigger(trigger Object) (statement *pg.CreateTrigStmt, functionName string) {
@@ -79,6 +150,9 @@ func (s readSearch) canReadInRelation(name string) bool {
 		return false
 	}
 	s.visitedRelations[name] = true
+	if s.canReadImplicitly(name, "function", s.canReadInFunction) || s.canReadImplicitly(name, "relation", s.canReadInRelation) {
+		return true
+	}
 	return slices.ContainsFunc(s.block.current, func(object Object) bool {
 		return object.Table == name && (object.Kind == kindColumn && slices.Contains(s.columns, object.Name) ||
 			object.Kind == kindRelation && object.Definition == "v" && s.canReadInCode(object.Properties, false) ||
@@ -117,6 +191,9 @@ func (s readSearch) canReadInCode(code string, isInsert bool) bool {
 		words = append(words, word)
 	}
 	words = append(words, "", "")
+	if (slices.Contains(found.All, "delete") || slices.Contains(found.All, "update") || slices.Contains(found.All, "truncate")) && slices.ContainsFunc(found.All, s.canReadInCascade) {
+		return true
+	}
 	return s.readsWholeRow(words) || slices.ContainsFunc(s.columns, func(column string) bool { return readsColumn(words, strings.ToLower(column), isInsert) }) ||
 		slices.ContainsFunc(found.Callable, s.canReadInFunction) || slices.ContainsFunc(found.All, s.canReadInRelation)
 }

@@ -47,6 +47,8 @@ type effect struct {
 	storesValue bool
 	// altersExistingTable is true for an ALTER TABLE, whose new column existing code can observe through a star or a row type.
 	altersExistingTable bool
+	// extendedTables has the OIDs of the existing tables to which the step adds a column.
+	extendedTables []uint32
 	// isRename is true for a RENAME, and replacesView if the step gives an existing name another query.
 	isRename     bool
 	replacesView bool
@@ -208,6 +210,9 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		case pg.AlterTableType_AT_AddColumn:
 			name := command.Def.GetColumnDef().Colname
 			result.createdNames = append(result.createdNames, name)
+			if result.altersExistingTable {
+				result.extendedTables = []uint32{p.TableOID}
+			}
 			result.storesValue = result.storesValue || p.canHaveDefault(command.Def.GetColumnDef())
 			earlier, _ := find(p.Before, name, true)
 			if _, isExisting := find(p.After, name, true); isExisting && earlier.Kind == "" {

@@ -240,3 +240,13 @@ func (o Observation) ListRenamedTables() []Object {
 func (o Observation) isIndispensable(object Object) bool {
 	return object.Kind == kindPrimaryKey || object.Kind == kindRelation && object.Definition != "v" || object.Kind == kindColumn && o.isTable(object.TableOID)
 }
+
+// ListNewSequences returns the OIDs of the sequences that are in current, and not in initial.
+func ListNewSequences(initial, current []Object) (oids []uint32) {
+	for _, object := range current {
+		if object.Kind == kindRelation && object.Definition == "S" && !slices.ContainsFunc(initial, object.isSameObject) {
+			oids = append(oids, object.OID)
+		}
+	}
+	return oids
+}

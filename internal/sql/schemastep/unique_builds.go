@@ -9,17 +9,19 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
 )
 
 func (o Object) isUniqueIndex() bool {
 	return o.Kind == kindIndex && strings.HasPrefix(o.Definition, "CREATE UNIQUE ")
 }
 
-// describeArbiter returns the sorted key of index, and its predicate.
-func (p *planner) describeArbiter(index Object) (key []string, predicate string) {
+// describeArbiter returns the sorted key of index, and the conjuncts of its predicate.
+func (p *planner) describeArbiter(index Object) (key, conjuncts []string) {
 	tree, err := parseStatement(index.Definition)
 	if err != nil {
-		return []string{index.Name}, ""
+		return []string{index.Name}, nil
 	}
 	for _, parameter := range tree.GetIndexStmt().IndexParams {
 		element := parameter.GetIndexElem()
@@ -29,10 +31,16 @@ func (p *planner) describeArbiter(index Object) (key []string, predicate string)
 			key = append(key, p.formatExpression(element.Expr))
 		}
 	}
-	if condition := tree.GetIndexStmt().WhereClause; condition != nil {
-		predicate = p.formatExpression(condition)
+	var conditions []*pg.Node
+	if condition := tree.GetIndexStmt().WhereClause; condition.GetBoolExpr().GetBoolop() == pg.BoolExprType_AND_EXPR {
+		conditions = condition.GetBoolExpr().Args
+	} else if condition != nil {
+		conditions = []*pg.Node{condition}
 	}
-	return slices.Sorted(slices.Values(key)), predicate
+	for _, condition := range conditions {
+		conjuncts = append(conjuncts, p.formatExpression(condition))
+	}
+	return slices.Sorted(slices.Values(key)), conjuncts
 }
 
 // checkUniqueBuild takes the index that a build will become. constraint is nil for CREATE INDEX.
@@ -40,7 +48,7 @@ func (p *planner) checkUniqueBuild(index Object, constraint *pg.Constraint) erro
 	if !index.isUniqueIndex() {
 		return nil
 	}
-	key, predicate := p.describeArbiter(index)
+	key, conjuncts := p.describeArbiter(index)
 	// No customer writes a column that the file adds.
 	for _, column := range p.After {
 		if column.Kind == kindColumn && column.TableOID == index.TableOID && slices.Contains(key, column.Name) && !slices.ContainsFunc(p.Initial, column.isSameObject) {
@@ -54,7 +62,8 @@ func (p *planner) checkUniqueBuild(index Object, constraint *pg.Constraint) erro
 		if other.TableOID != index.TableOID || !other.isUniqueIndex() || !other.isValidIndex() || !slices.ContainsFunc(p.Initial, other.isSameObject) {
 			continue
 		}
-		if otherKey, otherPredicate := p.describeArbiter(other); slices.Equal(key, otherKey) && predicate == otherPredicate {
+		// An upsert that names the other index's predicate also selects each index with a weaker one.
+		if otherKey, otherConjuncts := p.describeArbiter(other); slices.Equal(key, otherKey) && sliceset.ContainsAll(otherConjuncts, conjuncts) {
 			return fmt.Errorf("%s has the key of the unique index %s, so its build would fail customers' INSERT ... ON CONFLICT; to give an index a constraint, write ADD CONSTRAINT ... USING INDEX",
 				index.Name, other.Name)
 		}

@@ -149,6 +149,9 @@ CREATE OR REPLACE FUNCTION pgland.apply_pending_objects() RETURNS void LANGUAGE 
 DECLARE
   pending pgland.pending_objects;
 BEGIN
+  IF current_setting('pgland.has_isolated_sequences', true) = 'on' THEN
+    PERFORM pgland.log_isolated_sequences();
+  END IF;
   FOR pending IN TABLE pgland.pending_objects LOOP
     IF pending.kind = 'advanced_sequence' THEN
       PERFORM pgland.advance_sequence(pending.object_oid, pending.value);

@@ -122,6 +122,11 @@ BEGIN
     RAISE 'the definition of one of the sequences % has changed since the rehearsal', names USING ERRCODE = 'PL002', HINT = 'Submit the proposal again.';
   END IF;
   FOREACH target IN ARRAY targets LOOP
+    -- After isolate_sequences, no other session can draw a value.
+    IF pgland.is_own_version((SELECT xmin FROM pg_sequence WHERE seqrelid = target)) THEN
+      positions := positions || pg_sequence_last_value(target);
+      CONTINUE;
+    END IF;
     LOOP
       slot := slot + 1;
       scratch := to_regclass('pgland.scratch_sequence_' || slot);

@@ -59,3 +59,33 @@ BEGIN
     VALUES (proposal, 'landed', '{"tables": [], "checks": [], "effects": []}', now(), pg_current_xact_id(),
             (date_part('epoch', clock_timestamp()) - current_setting('pgland.fence_started_at')::float8) * 1000);
 END $$;
+
+-- Makes a rollback of this transaction restore each sequence in positions, whose keys are names and whose values are results
+-- of pg_sequence_last_value. It skips one that has another position: customers use that one, and would wait for its lock.
+CREATE OR REPLACE FUNCTION pgland.isolate_sequences(positions jsonb) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  target regclass;
+  expected_value bigint;
+BEGIN
+  -- A proposal's code cannot be this statement.
+  IF current_query() <> 'SELECT pgland.isolate_sequences($1)' OR pgland.get_proposal_role() IS NULL THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  FOR target, expected_value IN
+    SELECT oid, value::bigint FROM jsonb_each_text(positions) JOIN pg_class ON oid = to_regclass(key)
+    WHERE relkind = 'S' AND pg_has_role(pgland.get_proposal_role(), relowner, 'USAGE') ORDER BY oid
+  LOOP
+    IF pg_sequence_last_value(target) IS NOT DISTINCT FROM expected_value THEN
+      -- This gives the sequence a new file with the same state.
+      EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', target, (SELECT seqincrement FROM pg_sequence WHERE seqrelid = target));
+      PERFORM set_config('pgland.has_isolated_sequences', 'on', true);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Precedes the commit. nextval logs a position that is 32 values ahead, at which a branch or a promoted standby would continue.
+CREATE OR REPLACE FUNCTION pgland.log_isolated_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval(seqrelid, pg_sequence_last_value(seqrelid)) FROM pg_sequence WHERE xmin = pg_current_xact_id()::xid;
+END $$;
