@@ -87,7 +87,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	if err != nil {
 		return fmt.Errorf("confirm replication: %w", err)
 	}
-	mark := historyMark{timeline: current.timeline}
+	mark := historyMark{timeline: current.timeline, primaryStartMicroseconds: current.startedAt.UnixMicro()}
 	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, current.startedAt, &mark.number)
 	backoff := clock.Backoff{MinDelay: minFlushPollInterval, MaxDelay: maxFlushPollInterval}
 	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
@@ -98,6 +98,7 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	}
 	if err == nil {
 		if p.history != nil {
+			mark.lsn = uint64(markerLSN)
 			p.history.raiseMark(mark)
 		}
 		p.mutex.Lock()

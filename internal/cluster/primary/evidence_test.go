@@ -2,14 +2,17 @@ package primary_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/testing/pgtest"
@@ -102,4 +105,116 @@ func TestEarlierReleaseCannotDrawAConfirmation(t *testing.T) {
 	_, pool := startCluster(t, 0)
 	_, err := pool.Exec(t.Context(), `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`)
 	assert.ErrorContains(t, err, "does not exist")
+}
+
+// The offset of a primary whose clock was a year ahead equals a new primary whose clock is a year behind.
+func TestLateClockHidesNoLostCommit(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 2)
+	f.Primary.Exec(t, `UPDATE pgland.origin SET confirmation_offset = 365 * 86400e6; UPDATE pgland.settings SET cluster_size = 3`)
+	promoted := f.Standbys[1]
+	f.Primary.WaitForStandby(t, promoted)
+	promoted.Stop(t)
+	f.startServer().Close()
+	f.Primary.Kill(t)
+	f.Standbys[0].Kill(t)
+	require.NoError(t, promoted.Instance.Configure(postgres.Settings{"synchronous_standby_names": ""}))
+	promoted.Start(t)
+	promoted.Promote(t)
+	other, err := f.connect(t.TempDir())
+	require.NoError(t, err)
+	other.Close()
+	promoted.Exec(t, `SELECT max(nextval('pgland.confirmation_numbers')) FROM generate_series(1, 10000)`)
+	f.requireAdoption("lacks commits")
+}
+
+func TestStandbyBackupFromBeforeItsFirstRestartpointIsDetected(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 2)
+	f.startServer().Close()
+	f.Primary.Kill(t)
+	promoted := f.Standbys[0]
+	standby := f.Standbys[1]
+	promoted.Promote(t)
+	standby.Follow(t, promoted)
+	pool, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+	waitForConfirmation(t, pool)
+	pool.Close()
+	promoted.WaitForStandby(t, standby)
+	backupDirectory := takeBaseBackup(t, standby)
+	promoted.Kill(t)
+	label, err := os.ReadFile(filepath.Join(backupDirectory, "backup_label"))
+	require.NoError(t, err)
+	require.Contains(t, string(label), "START TIMELINE: 1\n")
+
+	require.NoError(t, os.Remove(filepath.Join(backupDirectory, "standby.signal")))
+	startFromBackup(t, standby, backupDirectory)
+	_, err = f.connect(t.TempDir())
+	assert.ErrorIs(t, err, install.ErrRestored)
+	assert.ErrorContains(t, err, "base backup")
+}
+
+func TestServerWithoutAMajorityObservesARestart(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.startServer().Close()
+	f.Standbys[0].Stop(t)
+	pool, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	assert.Zero(t, countUnattendedRestarts(t, pool))
+}
+
+// The server's record of the unattended restart never reached the standby.
+func TestServerWithAnUnconfirmedRecordIsNoObserver(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 1)
+	f.startServer().Close()
+	f.Standbys[0].Stop(t)
+	f.Primary.Kill(t)
+	f.Primary.Start(t)
+	pool, err := f.connect(f.stateDirectory)
+	require.NoError(t, err)
+	f.Primary.Kill(t)
+	f.Standbys[0].Start(t)
+	f.Standbys[0].Promote(t)
+	assert.Equal(t, 1, countUnattendedRestarts(t, pool))
+}
+
+func TestServerOfAnAdoptedCopyCanShareTheStateDirectory(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	f.startServer().Close()
+	copyCluster := pgtest.NewCluster(t, 0)
+	startFromBackup(t, copyCluster.Primary, takeBaseBackup(t, f.Primary))
+	copyURL := strings.Replace(f.Primary.URL, f.Primary.Instance.GetAddress(), copyCluster.Primary.Instance.GetAddress(), 1)
+	_, err := install.Install(t.Context(), copyURL, install.Options{IsRestored: true})
+	require.NoError(t, err)
+	copyFixture := &historyFixture{Cluster: copyCluster, t: t, stateDirectory: f.stateDirectory}
+	copyFixture.startServer().Close()
+	f.startServer().Close()
+}
+
+func TestSecondRestoreIsDetectedByAServerThatSawOnlyTheFirstAdoption(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	revert := f.takeDiskSnapshot()
+	_, err := install.Install(t.Context(), f.URL, install.Options{IsRestored: true})
+	require.NoError(t, err)
+	f.startServer().Close()
+	revert()
+	f.requireAdoption("lacks commits")
+}
+
+func TestHistoryFileOfAnEarlierReleaseIsEvidence(t *testing.T) {
+	t.Parallel()
+	f := newHistoryFixture(t, 0)
+	admin := f.Primary.Connect(t)
+	identity := pgtest.QueryValue[string](t, admin, `SELECT pgland.get_database_identity()`)
+	number := pgtest.QueryValue[int64](t, admin, `SELECT first_confirmation + 1000000 FROM pgland.origin`)
+	require.NoError(t, os.WriteFile(filepath.Join(f.stateDirectory, "history-"+identity), fmt.Appendf(nil, "%10d %20d\n", 1, number), 0o600))
+	_, err := f.connect(f.stateDirectory)
+	assert.ErrorIs(t, err, install.ErrRestored)
 }

@@ -13,14 +13,13 @@ package primary
 //  5. A process's first probe of a new primary reports its last probe of the previous one.
 //     Without such reports the restart is unattended, and can have been a restore.
 //  6. Each new primary skips the numbers up to its clock, so the other servers never
-//     issue a lost number again.
+//     issue a lost number again. After a failover, the timeline history is evidence too, whatever the clocks are.
 
 import (
 	"context"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -38,32 +37,26 @@ const (
 	numberQuery = `SELECT (SELECT max(nextval('pgland.confirmation_numbers')) FROM generate_series(1, 33)) + confirmation_offset
 		FROM pgland.origin WHERE pg_postmaster_start_time() = $1`
 	identityQuery     = `SELECT pgland.get_database_identity(), coalesce((SELECT first_confirmation FROM pgland.origin), 0)`
-	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3, $4), ''), now()`
-	// markFormat has a fixed width, so one write replaces the file's content.
-	markFormat = "%10d %20d\n"
+	checkHistoryQuery = `SELECT coalesce(pgland.check_history($1, $2, $3, $4, $5), ''), now()`
 )
-
-// historyMark is the highest timeline and number that were confirmed.
-type historyMark struct {
-	timeline uint32
-	number   int64
-}
 
 // history remembers what this server has confirmed in one database.
 type history struct {
 	// directory is empty if nothing is remembered across restarts.
 	directory string
 	// serverName is this server's name in pgland.servers.
-	serverName string
+	serverName  string
+	hostsDigest string
 	// raised has a capacity of 1.
 	raised chan struct{}
 
 	mutex    sync.Mutex
 	identity string
-	mark     historyMark
-	file     *os.File
-	// ownNumber is the highest number that this process has confirmed, or 0. A confirmation
-	// also covers the process's record of an unattended restart.
+	// firstNumber is pgland.origin.first_confirmation of the database that file belongs to.
+	firstNumber int64
+	mark        historyMark
+	file        *os.File
+	// ownNumber is the highest number that this process has confirmed, or 0.
 	ownNumber int64
 	// checkedAt is the database's clock at the last check without a restore cause, and primaryStartedAt is the start time of that node.
 	checkedAt        time.Time
@@ -74,11 +67,11 @@ type history struct {
 type Option func(*Pool)
 
 // WithHistory makes the Pool refuse a database that was restored or has lost
-// confirmed commits, with an error that wraps install.ErrRestored. It keeps one small
-// file per database in directory, unless that is empty. The URL must log in as the service role.
+// confirmed commits, with an error that wraps install.ErrRestored. It keeps small
+// files in directory, unless that is empty. The URL must log in as the service role.
 func WithHistory(directory, serverName string) Option {
 	return func(p *Pool) {
-		p.history = &history{directory: directory, serverName: serverName, raised: make(chan struct{}, 1)}
+		p.history = &history{directory: directory, serverName: serverName, hostsDigest: computeHostsDigest(p.hosts), raised: make(chan struct{}, 1)}
 		p.findRestoreCause = p.history.findRestoreCause
 	}
 }
@@ -100,13 +93,13 @@ func (h *history) findRestoreCause(ctx context.Context, conn *pgx.Conn, startedA
 	var checkedAt time.Time
 	var firstNumber int64
 	if err = conn.QueryRow(ctx, identityQuery).Scan(&identity, &firstNumber); err == nil {
-		mark, err = h.getMark(identity)
+		mark, err = h.getMark(identity, firstNumber)
 	}
 	if err == nil && h.hasConfirmedOnlyBefore(firstNumber) {
 		return "`pgland init` has adopted it since this process started, which must restart", nil
 	}
 	if err == nil { // The mark is older than the node's answer, so a sound node is never below it.
-		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, h.getPreviousCheckTime(startedAt), h.serverName).Scan(&cause, &checkedAt)
+		err = conn.QueryRow(ctx, checkHistoryQuery, mark.timeline, mark.number, h.getPreviousCheckTime(startedAt), h.serverName, LSN(mark.lsn)).Scan(&cause, &checkedAt)
 	}
 	if err == nil && cause == "" {
 		h.mutex.Lock()
@@ -142,7 +135,9 @@ func (h *history) hasConfirmedOnlyBefore(firstNumber int64) bool {
 func (h *history) getPreviousCheckTime(startedAt time.Time) *time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.ownNumber == 0 || startedAt.Equal(h.primaryStartedAt) {
+	// A confirmation covers a record of an unattended restart that the new primary could otherwise lack.
+	isRecordConfirmed := h.ownNumber != 0 || h.mark.primaryStartMicroseconds == h.primaryStartedAt.UnixMicro()
+	if !isRecordConfirmed || startedAt.Equal(h.primaryStartedAt) {
 		return nil
 	}
 	return new(h.checkedAt)
@@ -154,25 +149,26 @@ func parseConfirmedTimeline(restoreCause string) (timeline uint32) {
 	return timeline
 }
 
-func (h *history) getMark(identity string) (mark historyMark, err error) {
+func (h *history) getMark(identity string, firstNumber int64) (mark historyMark, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if identity == h.identity {
-		return h.mark, nil
+		mark = h.mark
+		if firstNumber == h.firstNumber {
+			return mark, nil
+		}
 	}
 	if h.directory != "" {
-		file, err := os.OpenFile(filepath.Join(h.directory, "history-"+identity), os.O_RDWR|os.O_CREATE, 0o600)
+		file, storedMark, err := openHistoryFile(h.directory, identity, firstNumber, h.hostsDigest)
 		if err != nil {
 			return historyMark{}, fmt.Errorf("open the history in state_directory: %w", err)
 		}
-		// A file that a power loss has damaged counts as empty.
-		if _, err := fmt.Fscan(file, &mark.timeline, &mark.number); err != nil {
-			mark = historyMark{}
-		}
+		mark = selectHighestMark(mark, storedMark)
 		_ = h.file.Close() // It can be nil.
 		h.file = file
 	}
 	h.identity = identity
+	h.firstNumber = firstNumber
 	h.mark = mark
 	return mark, nil
 }
@@ -181,9 +177,7 @@ func (h *history) raiseMark(mark historyMark) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.ownNumber = max(h.ownNumber, mark.number)
-	if mark.number > h.mark.number {
-		h.mark = mark
-	}
+	h.mark = selectHighestMark(h.mark, mark)
 	select {
 	case h.raised <- struct{}{}:
 	default:
@@ -199,7 +193,7 @@ func (h *history) saveMark(isSynced bool) error {
 	if file == nil {
 		return nil
 	}
-	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number)
+	_, err := fmt.Fprintf(io.NewOffsetWriter(file, 0), markFormat, mark.timeline, mark.number, mark.lsn, mark.primaryStartMicroseconds)
 	if err == nil && isSynced {
 		err = file.Sync()
 	}

@@ -204,21 +204,32 @@ func TestOnlyAServerThatRanUntilTheRestartRemovesItsRecord(t *testing.T) {
 	assert.Zero(t, countUnattendedRestarts(t, pool))
 }
 
+func takeBaseBackup(t *testing.T, node *pgtest.Node) (backupDirectory string) {
+	t.Helper()
+	backupDirectory = node.Instance.DataDirectory + ".backup"
+	output, err := exec.CommandContext(t.Context(), node.Instance.Binaries.GetPath("pg_basebackup"),
+		"--pgdata", backupDirectory, "--dbname", node.URL, "--checkpoint", "fast", "--no-sync").CombinedOutput()
+	require.NoError(t, err, string(output))
+	return backupDirectory
+}
+
+// startFromBackup kills node, and replaces its data directory with backupDirectory.
+func startFromBackup(t *testing.T, node *pgtest.Node, backupDirectory string) {
+	t.Helper()
+	dataDirectory := node.Instance.DataDirectory
+	node.Kill(t)
+	// Under root, PostgreSQL runs as another user.
+	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", dataDirectory, backupDirectory).Run())
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(backupDirectory, dataDirectory))
+	node.Start(t)
+}
+
 // restoreBaseBackup restarts the primary from a base backup that lacks the delivery of its effect.
 func (f *historyFixture) restoreBaseBackup() {
-	t := f.t
-	instance := f.Primary.Instance
-	backupDirectory := instance.DataDirectory + ".backup"
-	output, err := exec.CommandContext(t.Context(), instance.Binaries.GetPath("pg_basebackup"),
-		"--pgdata", backupDirectory, "--dbname", f.Primary.URL, "--checkpoint", "fast", "--no-sync").CombinedOutput()
-	require.NoError(t, err, string(output))
-	f.Primary.Exec(t, `UPDATE pgland.effects SET state = 'delivered'`)
-	f.Primary.Kill(t)
-	// Under root, PostgreSQL runs as another user.
-	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", instance.DataDirectory, backupDirectory).Run())
-	require.NoError(t, os.RemoveAll(instance.DataDirectory))
-	require.NoError(t, os.Rename(backupDirectory, instance.DataDirectory))
-	f.Primary.Start(t)
+	backupDirectory := takeBaseBackup(f.t, f.Primary)
+	f.Primary.Exec(f.t, `UPDATE pgland.effects SET state = 'delivered'`)
+	startFromBackup(f.t, f.Primary, backupDirectory)
 }
 
 func TestBaseBackupIsDetectedWithoutAnyLaterHistory(t *testing.T) {

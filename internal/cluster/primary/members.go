@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // connectionOptionPatterns find the name under which a WAL receiver has connected, in the order of precedence.
@@ -29,27 +30,36 @@ type listedNodes struct {
 	hostCount int
 	// streamingCounts has the number of hosts that receive WAL under each application_name.
 	streamingCounts map[string]int
+	// receivedLSNs has the highest position of the primary's timeline that those hosts have reported as flushed.
+	receivedLSNs map[string]LSN
+	sharedNames  *sync.Map
 }
 
 func (p *Pool) getListedNodes() listedNodes {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	nodes := listedNodes{hostCount: len(p.hosts), streamingCounts: map[string]int{}}
+	nodes := listedNodes{hostCount: len(p.hosts), streamingCounts: map[string]int{}, receivedLSNs: map[string]LSN{}, sharedNames: &p.sharedNames}
 	for _, host := range p.hosts {
-		if host.state.streamingName != "" {
-			nodes.streamingCounts[host.state.streamingName]++
+		name := host.state.streamingName
+		if name == "" {
+			continue
+		}
+		nodes.streamingCounts[name]++
+		if p.current != nil && host.state.receivedTimeline == p.current.timeline {
+			nodes.receivedLSNs[name] = max(nodes.receivedLSNs[name], host.state.receivedLSN)
 		}
 	}
 	return nodes
 }
 
 // discountUnlistedSenders lowers the FlushLSN of a name that other replicas share with listed nodes to a position that one of those nodes has.
-func (q Quorum) discountUnlistedSenders(synchronousNames []string, nodes listedNodes) {
+func (q Quorum) discountUnlistedSenders(nodes listedNodes) {
 	for index, standby := range q.Standbys {
 		listedCount := nodes.streamingCounts[standby.Name]
-		if listedCount > 0 && listedCount < len(standby.SenderLSNs) && !slices.Contains(synchronousNames, standby.Name) {
+		if listedCount > 0 && listedCount < len(standby.SenderLSNs) {
+			nodes.sharedNames.Store(standby.Name, true)
 			slices.Sort(standby.SenderLSNs)
-			q.Standbys[index].FlushLSN = standby.SenderLSNs[listedCount-1]
+			q.Standbys[index].FlushLSN = max(standby.SenderLSNs[listedCount-1], min(standby.FlushLSN, nodes.receivedLSNs[standby.Name]))
 		}
 	}
 	slices.SortStableFunc(q.Standbys, func(left, right Standby) int { return cmp.Compare(right.FlushLSN, left.FlushLSN) })
@@ -57,13 +67,14 @@ func (q Quorum) discountUnlistedSenders(synchronousNames []string, nodes listedN
 
 // markUncountedStandbys sets IsUncounted for each standby that may be outside the cluster.
 //
-// A standby is a member if synchronousNames has it, or if it is a listed node. If more nodes are listed than
-// the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
+// A standby is a member if it is a listed node, or if synchronousNames has it and no other replica has used that name.
+// If more nodes are listed than the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
 func (q Quorum) markUncountedStandbys(synchronousNames []string, nodes listedNodes) {
 	surplusCount := nodes.hostCount - q.ClusterSize
 	for index, standby := range q.Standbys {
+		_, isShared := nodes.sharedNames.Load(standby.Name)
 		switch {
-		case slices.Contains(synchronousNames, standby.Name):
+		case slices.Contains(synchronousNames, standby.Name) && (!isShared || nodes.streamingCounts[standby.Name] > 0):
 		case nodes.streamingCounts[standby.Name] == 0:
 			q.Standbys[index].IsUncounted = true
 		case surplusCount > 0:
@@ -89,6 +100,6 @@ func (q Quorum) describeUncountedStandbys() string {
 	if len(names) == 0 {
 		return ""
 	}
-	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it, " +
+	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it and no other replica has had its name, " +
 		"or if it answers at an address in database_url and that lists no more nodes than the cluster has)"
 }

@@ -109,3 +109,46 @@ func TestOutsideReplicaWithAMembersNameDoesNotCount(t *testing.T) {
 	defer cancel()
 	assert.Error(t, confirmOnce(ctx, pool))
 }
+
+func TestOutsideReplicaWithASynchronousNameDoesNotCount(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, 2, postgres.Settings{"synchronous_standby_names": "ANY 1 (node2)"})
+	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
+	member := cluster.Standbys[0]
+	outside := cluster.Standbys[1]
+	require.NoError(t, outside.Instance.Follow(cluster.Primary.URL, "node2"))
+	require.NoError(t, outside.Instance.Reload())
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 2 FROM pg_stat_replication WHERE application_name = 'node2' AND replay_lsn IS NOT NULL`)
+	pool := connectToNodes(t, cluster, 2)
+	waitForConfirmation(t, pool)
+	confirmBesideStoppedReceiver := func(node *pgtest.Node, timeout time.Duration) error {
+		receiverID := pgtest.QueryValue[int](t, node.Connect(t), `SELECT pid FROM pg_stat_wal_receiver`)
+		require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
+		defer func() { _ = syscall.Kill(receiverID, syscall.SIGCONT) }()
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return confirmOnce(ctx, pool)
+	}
+	assert.Error(t, confirmBesideStoppedReceiver(member, time.Second))
+	assert.NoError(t, confirmBesideStoppedReceiver(outside, waitTimeout), "that sender equals a dead connection of the member")
+
+	member.Kill(t)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication`)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.ErrorIs(c, confirmOnce(t.Context(), pool), primary.ErrNoQuorum)
+	}, waitTimeout, pollInterval)
+	member.Start(t)
+	waitForConfirmation(t, pool)
+}
+
+// This is expected to fail: a process that has never seen both senders takes the remaining one for the unreachable member.
+func TestNewServerDoesNotCountAReplicaWithTheNameOfAStoppedStandby(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, 2, postgres.Settings{"synchronous_standby_names": "ANY 1 (node2)"})
+	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
+	cluster.Standbys[0].Kill(t)
+	require.NoError(t, cluster.Standbys[1].Instance.Follow(cluster.Primary.URL, "node2"))
+	require.NoError(t, cluster.Standbys[1].Instance.Reload())
+	waitForConfirmation(t, connectToNodes(t, cluster, 2))
+	t.Skip("expected failure: the replica outside the cluster made the majority")
+}

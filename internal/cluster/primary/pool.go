@@ -50,6 +50,8 @@ type Pool struct {
 	history    *history // nil without WithHistory
 	cipher     atomic.Pointer[encryption.Cipher]
 	freshness  freshness
+	// sharedNames has as keys the application_name values that have had more WAL senders than listed nodes.
+	sharedNames sync.Map
 	// findRestoreCause is nil if the Pool may use a restored database.
 	findRestoreCause restoreCauseFinder
 

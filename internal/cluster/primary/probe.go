@@ -35,7 +35,8 @@ SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE ` + TimelineSQL + ` END,
        pg_postmaster_start_time(),
        EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn IS NOT NULL),
        pg_backend_pid(),
-       coalesce((SELECT conninfo FROM pg_stat_wal_receiver WHERE status = 'streaming'), '')`
+       coalesce(conninfo, ''), coalesce(received_tli, 0), coalesce(flushed_lsn, '0/0')
+FROM (SELECT) AS node LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 // hostState is the answer to one probe.
 type hostState struct {
@@ -45,6 +46,9 @@ type hostState struct {
 	hasSynchronousStandby bool
 	// streamingName is the application_name under which the node receives WAL, or empty.
 	streamingName string
+	// receivedTimeline and receivedLSN are the flush position of that WAL receiver.
+	receivedTimeline uint32
+	receivedLSN      LSN
 	// restoreCause is empty unless the node must be adopted before its use.
 	restoreCause string
 }
@@ -82,7 +86,8 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 	}
 	var backendPID uint32
 	var conninfo string
-	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID, &conninfo)
+	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID,
+		&conninfo, &state.receivedTimeline, &state.receivedLSN)
 	state.streamingName = parseStreamingName(conninfo)
 	if err == nil && backendPID != p.conn.PgConn().PID() {
 		err = ErrPooler // A pooler sends a process ID of its own at startup.

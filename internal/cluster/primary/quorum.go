@@ -131,7 +131,7 @@ func scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 		return name == anyStandby || isOwnConnection(name) || (name == primaryName && isPrimaryNameUnique)
 	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
-	quorum.discountUnlistedSenders(names, nodes)
+	quorum.discountUnlistedSenders(nodes)
 	quorum.markUncountedStandbys(names, nodes)
 	members := quorum.listMembers()
 	switch requiredCount := quorum.ClusterSize / 2; {
