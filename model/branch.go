@@ -23,7 +23,7 @@ type BranchHost struct {
 	Name  string          `json:"name"`
 	URL   string          `json:"url"`
 	State BranchHostState `json:"state" enum:"seeding,catching_up,ready,draining,offline"`
-	// Detail explains a State other than ready.
+	// Detail explains a State other than ready, or why a ready host opens no branch.
 	Detail string `json:"detail,omitempty"`
 	// Storage is "pages", "btrfs", "reflink" or "copy".
 	Storage string `json:"storage"`

@@ -56,6 +56,27 @@ func TestIdleFeedReleasesWALAndResumesBesideALongTransaction(t *testing.T) {
 	h.waitForSQL(`SELECT NOT is_feed_stopped AND active FROM pgland.gate_state, pg_replication_slots WHERE slot_type = 'logical'`)
 }
 
+func TestIdleSlotBecomesTemporaryIfItCouldFillTheDisk(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, "scheduler.idle_timeout = '1ms'")
+	h.waitForSQL(isFeedIdleSQL)
+	h.execute(`ALTER SYSTEM SET max_slot_wal_keep_size = '1000TB'`)
+	h.execute(`SELECT pg_reload_conf()`)
+	h.waitForSQL(`SELECT bool_and(temporary) IS TRUE FROM pg_replication_slots WHERE slot_type = 'logical'`)
+}
+
+// A slot on a standby equals the one that a former primary has kept.
+func TestIdleLeaderDropsItsSlotOnAStandby(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, "scheduler.idle_timeout = '1ms'")
+	h.waitForSQL(isFeedIdleSQL)
+	standby := pgtest.Connect(t, h.Nodes[1].GetURL())
+	pgtest.Execute(t, standby, `SELECT pg_create_logical_replication_slot('pgland_feed_earlier', 'pgoutput')`)
+	h.waitUntil("the standby has no slot of the feed", func() bool {
+		return pgtest.QueryValue[bool](t, standby, `SELECT NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'pgland_feed_earlier')`)
+	})
+}
+
 func TestLandingArmsTheGateAndWaitsForAnUnarmedWriter(t *testing.T) {
 	t.Parallel()
 	const (

@@ -20,6 +20,10 @@ import (
 // savedReleaseCommit has the schema of TestUpgradeOfASavedRelease.
 const savedReleaseCommit = "c0a533a"
 
+const lastReleaseCommit = "a89314e0"
+
+var releaseCommits = []string{savedReleaseCommit, "3f4b5f6", "154f3cf", lastReleaseCommit}
+
 var shouldSaveRelease = flag.Bool("save-release", false, "rewrite "+releaseStatePath+" in TestUpgradeOfARunningRelease")
 
 // buildRelease builds a release from the repository's history, or skips the test.
@@ -42,7 +46,7 @@ func buildRelease(t *testing.T, releaseCommit string) (executable string) {
 
 func TestUpgradeOfARunningRelease(t *testing.T) {
 	t.Parallel()
-	for _, releaseCommit := range []string{savedReleaseCommit, "3f4b5f6", "154f3cf"} {
+	for _, releaseCommit := range releaseCommits {
 		t.Run(releaseCommit, func(t *testing.T) {
 			t.Parallel()
 			upgradeRunningRelease(t, releaseCommit)
@@ -50,18 +54,22 @@ func TestUpgradeOfARunningRelease(t *testing.T) {
 	}
 }
 
-func upgradeRunningRelease(t *testing.T, releaseCommit string) {
-	release := buildRelease(t, releaseCommit)
-	u := newUpgrade(t)
+// startRelease installs the program at the path release, and starts its branch host and its server.
+func (u *upgrade) startRelease(release string) {
 	initialization := exec.Command(release, "init", "--role", "app")
 	initialization.Env = append(os.Environ(), "DATABASE_URL="+u.GetDatabaseURL(), "PGLAND_DATABASE_PASSWORD="+u.servicePassword)
 	output, err := initialization.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(u.t, err, "%s", output)
 	u.restoreToken()
 	u.setExecutable(release)
-	require.NoError(t, u.BranchHosts[0].Start(u.ctx))
+	require.NoError(u.t, u.BranchHosts[0].Start(u.ctx))
 	u.startServer(u.Servers[0])
+}
 
+func upgradeRunningRelease(t *testing.T, releaseCommit string) {
+	release := buildRelease(t, releaseCommit)
+	u := newUpgrade(t, "")
+	u.startRelease(release)
 	u.createHistory()
 	lockHolder := pgtest.Connect(t, u.GetAppURL())
 	u.createOpenProposals(func() { pgtest.Execute(t, lockHolder, `BEGIN; SELECT FROM accounts WHERE id = 6 FOR UPDATE`) })
@@ -85,7 +93,7 @@ func upgradeRunningRelease(t *testing.T, releaseCommit string) {
 	if expectedRows != "" {
 		require.Equal(t, expectedRows, u.readStoredRows(state))
 		_, err := u.api.GetUndo(u.ctx, state.Proposals["delivered"].ID)
-		if releaseCommit == "154f3cf" {
+		if releaseCommit != "3f4b5f6" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, "an earlier release stored its rows of table public.accounts")

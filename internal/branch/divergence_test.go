@@ -88,3 +88,26 @@ func TestHostDoesNotFollowARemovedNodeThatIsPromoted(t *testing.T) {
 		f.waitForHost(config.Name, func(status model.BranchHost) bool { return status.HeartbeatAt.After(heartbeatAt) })
 	}
 }
+
+// Both standbys have all WAL, so their timelines have one ID and one start.
+func TestSecondPromotionFromOnePositionNeedsNoBaseBackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, postgres.Settings{"wal_keep_size": "1GB"})
+	config := f.newConfig()
+	branchtest.RunHost(t, config)
+	expectedCount := pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), countAccountsSQL)
+	first := f.Standbys[0]
+	second := f.Standbys[1]
+	f.Primary.Stop(t)
+	first.Promote(t)
+	first.Exec(t, "SET synchronous_commit = local; DELETE FROM accounts; SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 20))")
+	pgtest.WaitUntilTrue(t, first.Connect(t), "SELECT bool_or(sent_lsn = pg_current_wal_flush_lsn()) IS TRUE FROM pg_stat_replication")
+	first.Kill(t)
+	second.Exec(t, "ALTER SYSTEM SET synchronous_standby_names = ''")
+	require.NoError(t, second.Instance.Reload())
+	second.Promote(t)
+	second.Exec(t, "UPDATE pgland.settings SET cluster_size = 1")
+
+	assert.Equal(t, expectedCount, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), countAccountsSQL))
+	assert.Equal(t, "1", f.getBaseBackupCount(config.Name))
+}

@@ -119,12 +119,16 @@ func (f *Fleet) ProbeHosts(ctx context.Context) error {
 	queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	hosts, _ := hostapi.ListRegistrations(queryContext, f.database) // Without the database, no host is known to be ready.
-	var failure error
+	hosts = slices.DeleteFunc(hosts, func(host hostapi.Registration) bool { return host.State != model.BranchHostReady })
+	probeContext, cancelProbes := context.WithCancel(ctx)
+	defer cancelProbes()
+	results := make(chan error, len(hosts))
 	for _, host := range hosts {
-		if host.State != model.BranchHostReady {
-			continue
-		}
-		if failure = f.checkHealth(ctx, host); failure == nil {
+		go func() { results <- f.checkHealth(probeContext, host) }()
+	}
+	var failure error
+	for range hosts {
+		if failure = <-results; failure == nil {
 			break
 		}
 	}

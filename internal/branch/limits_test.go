@@ -78,6 +78,7 @@ func TestFullDiskQueuesRequests(t *testing.T) {
 	full := f.newConfig()
 	full.MinFreeDiskMegabytes, full.SpareCount = 1<<40, 0
 	branchtest.RunHost(t, full)
+	f.waitForHost(full.Name, func(host model.BranchHost) bool { return strings.Contains(host.Detail, "min_free_disk_mb") })
 	other := f.newConfig()
 	assert.Equal(t, other.Name, f.openAfterWait("ann", "min_free_disk_mb", func() { branchtest.RunHost(t, other) }).Host)
 }

@@ -32,6 +32,9 @@ func (h *host) getStatus() model.BranchHost {
 		BranchCount: h.branches.getCount(), MaxBranchCount: h.config.MaxBranchCount,
 	}
 	status.FreeBytes, _ = storage.GetFreeBytes(h.config.DataDirectory) // After an error, the host is full.
+	if err := h.checkFreeSpace(); err != nil && status.State == model.BranchHostReady {
+		status.Detail = err.Error()
+	}
 	if h.isStopping.Load() {
 		status.State, status.Detail = model.BranchHostDraining, "shutting down"
 	}

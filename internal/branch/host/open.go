@@ -84,6 +84,10 @@ func (h *host) checkAdmission(request hostapi.OpenRequest) error {
 	if h.isDraining.Load() || h.isStopping.Load() {
 		return hostapi.NewError(http.StatusServiceUnavailable, "the host is draining")
 	}
+	return h.checkFreeSpace()
+}
+
+func (h *host) checkFreeSpace() error {
 	hasSpace, err := h.hasFreeSpace(h.config.MinFreeDiskMegabytes << 20)
 	if err == nil && !hasSpace {
 		return hostapi.NewError(http.StatusServiceUnavailable, "the host is full: it has less than min_free_disk_mb (%d)", h.config.MinFreeDiskMegabytes)

@@ -108,6 +108,7 @@ type Replica struct {
 	log                        *wal.Log
 	replayFailedAt, diskFullAt time.Time
 	standbyFailureCount        int
+	discardedTimeline          wal.Timeline
 
 	history  atomic.Pointer[wal.History]
 	follower atomic.Pointer[follower]
@@ -211,9 +212,16 @@ func (r *Replica) isCopyUnusable(err error) bool {
 		min(time.Since(r.replayFailedAt), time.Since(r.diskFullAt)) > replayFailureTimeout
 }
 
-// discardCopy makes the next call of followPrimary take a base backup.
+// discardCopy makes the next call of followPrimary take a base backup. Two promotions can produce equal timelines
+// with different WAL, so the first call for a timeline keeps the snapshots from before it.
 func (r *Replica) discardCopy() {
-	r.snapshots.retain(func(*snapshot) bool { return false })
+	var timeline wal.Timeline
+	if history := r.history.Load(); history != nil {
+		timeline = history.GetCurrent()
+	}
+	isFirstCall := timeline != r.discardedTimeline
+	r.discardedTimeline = timeline
+	r.snapshots.retain(func(candidate *snapshot) bool { return isFirstCall && candidate.Boundary.Timeline.ID < timeline.ID })
 	r.replayFailedAt = time.Time{}
 	r.closeLog()
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +70,8 @@ type Feed struct {
 	state    atomic.Pointer[feedState]
 	// failedReuseCount counts the reuses of a slot since the last start of coverage.
 	failedReuseCount int
+	// idleLimits belongs to CanStop.
+	idleLimits retentionLimits
 }
 
 // feedState holds either the active stream or the reason why there is none.
@@ -93,11 +94,6 @@ func New(pool *primary.Pool, consumer Consumer, config Config, logger *slog.Logg
 // Run streams until ctx ends, and reconnects after every failure. It returns nil.
 func (f *Feed) Run(ctx context.Context) error {
 	defer f.setState(nil, errNotRunning)
-	var cleanup sync.WaitGroup
-	defer cleanup.Wait()
-	if f.config.IsLeader != nil {
-		cleanup.Go(func() { f.cleanStandbys(ctx) })
-	}
 	var lastMessage string
 	for {
 		err := f.runStream(ctx)

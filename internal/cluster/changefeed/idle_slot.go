@@ -24,11 +24,23 @@ const keptSlotsSQL = `
 	  AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL AND current_setting('max_slot_wal_keep_size') <> '-1'`
 
 // CanStop reports whether [Feed.AdvanceSlot] can replace Run now, so that a later Run has coverage at once.
+// Only one call may be active.
 func (f *Feed) CanStop(ctx context.Context) (bool, error) {
-	var hasSlot bool
-	err := f.pool.QueryRow(ctx, `SELECT count(*) = 1`+keptSlotsSQL, install.FeedSlotPrefix).Scan(&hasSlot)
-	if err != nil || !hasSlot {
+	var slotCount int
+	var kind slotKind
+	var retainedBytes int64
+	err := f.pool.QueryRow(ctx, `SELECT count(*), coalesce(max(`+slotKindSQL+`), 0), coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::bigint`+keptSlotsSQL,
+		install.FeedSlotPrefix).Scan(&slotCount, &kind, &retainedBytes)
+	if err != nil || slotCount != 1 {
 		return false, err
+	}
+	if f.idleLimits.isOutdated(retainedBytes) {
+		if f.idleLimits, err = f.loadRetentionLimits(ctx, f.pool, retainedBytes); err != nil {
+			return false, err
+		}
+	}
+	if kind > f.idleLimits.maxKind {
+		return false, nil // Run replaces the slot.
 	}
 	oldest, err := findOldestWrite(ctx, f.pool)
 	return err == nil && oldest.age < maxIdleWriteAge, err

@@ -162,8 +162,9 @@ func dropSlot(ctx context.Context, querier catalog.Querier, name string) error {
 	return install.DropFeedSlots(ctx, querier, name)
 }
 
-// cleanStandbys drops the slots that a former primary has kept as a standby, until ctx ends.
-func (f *Feed) cleanStandbys(ctx context.Context) {
+// CleanStandbys drops the slots that a former primary has kept as a standby, until ctx ends. The leader
+// calls it whether or not Run is active.
+func (f *Feed) CleanStandbys(ctx context.Context) {
 	for {
 		for _, config := range f.pool.ListNodeConfigs("pgland_slot_cleanup") {
 			if err := f.cleanStandby(ctx, config); err != nil {

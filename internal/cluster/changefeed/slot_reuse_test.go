@@ -2,6 +2,7 @@ package changefeed_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -131,7 +132,10 @@ func TestSlotOfAFormerPrimaryIsDropped(t *testing.T) {
 	successor.Promote(t)
 	require.NoError(t, former.Instance.WriteFile("standby.signal", ""))
 	former.Start(t)
-	new(election).startLeader(t, cluster)
+	feed := new(election).startLeader(t, cluster).feed
+	var cleanup sync.WaitGroup
+	cleanup.Go(func() { feed.CleanStandbys(t.Context()) })
+	t.Cleanup(cleanup.Wait)
 	pgtest.WaitUntilTrue(t, former.Connect(t), `SELECT array_agg(slot_name) = '{analytics}' FROM pg_replication_slots`)
 }
 

@@ -98,7 +98,7 @@ func installFunctions(ctx context.Context, transaction pgx.Tx) error {
 	return nil
 }
 
-// saveFunctionChecksum lets the servers of this build work. It is an installation's last step.
+// saveFunctionChecksum lets the servers of this build work. It follows every step that they depend on.
 func saveFunctionChecksum(ctx context.Context, connection *pgx.Conn) error {
 	_, err := connection.Exec(ctx, `INSERT INTO pgland.function_set (checksum) VALUES ($1) ON CONFLICT DO NOTHING`, FunctionChecksum)
 	return err

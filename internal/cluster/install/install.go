@@ -105,7 +105,7 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err != nil {
 		return Summary{}, err
 	}
-	summary.TableCount, summary.NewTableCount, err = enrolTables(ctx, connection)
+	summary.NewTableCount, err = enrolTables(ctx, connection, listUnenrolledTablesSQL)
 	if err != nil {
 		return summary, err
 	}
@@ -118,7 +118,17 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err := createTemporarySchemas(ctx, connection); err != nil {
 		return summary, err
 	}
-	return summary, saveFunctionChecksum(ctx, connection)
+	if err := saveFunctionChecksum(ctx, connection); err != nil {
+		return summary, err
+	}
+	// Servers work without that trigger, so they need not wait for the customers' open transactions.
+	addedCount, err := addUpdateTriggers(ctx, connection)
+	if err != nil {
+		return summary, err
+	}
+	summary.NewTableCount += addedCount
+	err = connection.QueryRow(ctx, `SELECT count(*) FROM pgland.enrolment WHERE is_enrolled`).Scan(&summary.TableCount)
+	return summary, err
 }
 
 // commitSchema repeats installSchema until it commits.
@@ -131,8 +141,17 @@ func commitSchema(ctx context.Context, connection *pgx.Conn, options Options) (s
 		defer stop()
 	}
 	err = retryLockFailures(ctx, connection, ownTables, func() error {
+		isOutdated, err := detachOutdatedJobs(ctx, connection)
+		if err != nil {
+			return err
+		}
 		summary = Summary{SchemaVersion: getLatestVersion()}
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{BeginQuery: beginInstallationSQL}, func(transaction pgx.Tx) error {
+			if isOutdated {
+				if _, err := transaction.Exec(ctx, requireDetachedJobsSQL); err != nil {
+					return err
+				}
+			}
 			return installSchema(ctx, transaction, options, &summary)
 		})
 	})

@@ -16,26 +16,29 @@ const (
 	listEnrolledTablesSQL = `SELECT DISTINCT c.oid, format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
 		JOIN pg_namespace n ON n.oid = relnamespace WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
-		OR NOT pgland.list_expected_triggers(expected_coverage) <@ pgland.list_current_triggers(table_oid)`
+		OR NOT pgland.list_expected_triggers(expected_coverage) <@ (pgland.list_current_triggers(table_oid) || 'pgland_update'::name)`
+	listTablesWithoutUpdateTriggerSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment
+		WHERE 'pgland_update' <> ALL (pgland.list_current_triggers(table_oid))`
 	listPartitionedTablesSQL = `SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
 		WHERE relkind = 'p' AND pgland.lacks_update_trigger(oid)`
 )
 
-func enrolTables(ctx context.Context, connection *pgx.Conn) (totalCount, newCount int, err error) {
-	newCount, err = alterTables(ctx, connection, listUnenrolledTablesSQL, func(table string) string {
+func enrolTables(ctx context.Context, connection *pgx.Conn, listQuery string) (alteredCount int, err error) {
+	return alterTables(ctx, connection, listQuery, func(table string) string {
 		return fmt.Sprintf(`LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE; SELECT pgland.enrol_table(%s, true)`, table, buildRegclassLiteral(table))
 	})
+}
+
+// addUpdateTriggers adds pgland_update where it is missing, and returns the number of leaf tables that it changed.
+func addUpdateTriggers(ctx context.Context, connection *pgx.Conn) (leafCount int, err error) {
+	leafCount, err = enrolTables(ctx, connection, listTablesWithoutUpdateTriggerSQL)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	_, err = alterTables(ctx, connection, listPartitionedTablesSQL, func(table string) string {
 		return fmt.Sprintf(`SELECT pgland.create_triggers_unless_in_use(%s, '{pgland_update}')`, buildRegclassLiteral(table))
 	})
-	if err != nil {
-		return 0, 0, err
-	}
-	err = connection.QueryRow(ctx, `SELECT count(*) FROM pgland.enrolment WHERE is_enrolled`).Scan(&totalCount)
-	return totalCount, newCount, err
+	return leafCount, err
 }
 
 // listedTable is a row of the listQuery of alterTables.

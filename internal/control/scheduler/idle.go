@@ -32,6 +32,7 @@ func (t *term) runFeed(ctx context.Context) {
 	defer unsubscribe()
 	controller := &idleController{term: t, activeAt: time.Now()}
 	controller.startFeed(ctx)
+	t.tasks.Go(func() { t.feed.CleanStandbys(ctx) })
 	if t.Config.IdleTimeout == 0 {
 		submitted = nil
 	}

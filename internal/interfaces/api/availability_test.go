@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -123,4 +126,21 @@ func TestFormerPrimaryAnswersNothingButItsStatus(t *testing.T) {
 		assert.Contains(t, body, "majority")
 	}
 	f.waitForStatus(t, "/v1/status", http.StatusOK)
+}
+
+func TestStatusNamesABranchHostThatCannotServe(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	f := serveDatabase(t, database)
+	closed := httptest.NewServer(nil)
+	closed.Close()
+	host := model.BranchHost{Name: "host", URL: closed.URL, State: model.BranchHostReady, Detail: "the host is full"}
+	pool := pgtest.NewPool(t, database.AdminURL)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, hostapi.Register(t.Context(), pool, hostapi.Registration{BranchHost: host, TokenSeed: "seed"}))
+		status, err := f.client.GetStatus(t.Context())
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(status.Problems, "\n"), "min_free_disk_mb")
+		assert.Contains(c, strings.Join(status.Problems, "\n"), "advertise_url")
+	}, slowTimeout, 10*time.Millisecond)
 }

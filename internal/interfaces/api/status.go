@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -15,7 +16,11 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const statusOperationID = "get-status"
+const (
+	statusOperationID = "get-status"
+	// hostProbeTimeout is below the time after which a client tries the next server.
+	hostProbeTimeout = time.Second
+)
 
 func (a *API) addStatusOperation() {
 	addOperation(a, huma.Operation{
@@ -59,6 +64,11 @@ func getStatus(ctx context.Context, current *call, _ *struct{}) (*model.Status, 
 		return nil, err
 	}
 	status.Problems = append(status.Problems, slices.Concat(blockers, listProblems(status))...)
+	probeContext, cancel := context.WithTimeout(ctx, hostProbeTimeout)
+	defer cancel()
+	if err := current.Fleet.ProbeHosts(probeContext); err != nil {
+		status.Problems = append(status.Problems, "this server reaches no ready branch host, so its rehearsals wait: check advertise_url: "+err.Error())
+	}
 	for _, proposalID := range stored.StalledRewrites {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"subscribers and polling consumers lack rows of proposal %s, whose rewrite makes no progress: see the leader's log", proposalID))
@@ -103,6 +113,8 @@ func listProblems(status *model.Status) (problems []string) {
 	}
 	if !slices.ContainsFunc(status.BranchHosts, func(host model.BranchHost) bool { return host.State == model.BranchHostReady }) {
 		problems = append(problems, "no branch host is ready, so rehearsals wait")
+	} else if !slices.ContainsFunc(status.BranchHosts, func(host model.BranchHost) bool { return host.State == model.BranchHostReady && host.Detail == "" }) {
+		problems = append(problems, "every ready branch host is full, so rehearsals wait: free some of its disk, or lower min_free_disk_mb")
 	}
 	addEffects := func(state model.DeliveryState, count int64) {
 		if count > 0 {
