@@ -36,27 +36,27 @@ func TestUpgradeDuringALanding(t *testing.T) {
 			if releaseCommit == lastReleaseCommit {
 				landings["series"] = interruptedLanding{batchWallets + addPointSQL, "landing_after_commit", false}
 				landings["migration"] = interruptedLanding{
-					"ALTER TABLE wallets ADD note text; CREATE INDEX ON wallets (note);\n" + batchWallets + addPointSQL, "schema_step_after_commit", false,
+					"-- pgland:migration\nALTER TABLE wallets ADD note text; " + addPointSQL, "schema_step_after_commit", false,
 				}
 			}
 			release := buildRelease(t, releaseCommit)
 			for name, landing := range landings {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					upgradeDuringLanding(t, release, landing)
+					upgradeDuringLanding(t, releaseCommit, release, landing)
 				})
 			}
 		})
 	}
 }
 
-func upgradeDuringLanding(t *testing.T, release string, landing interruptedLanding) {
+func upgradeDuringLanding(t *testing.T, releaseCommit, release string, landing interruptedLanding) {
 	var extraTOML string
 	if landing.isLarge {
 		extraTOML = alwaysShadow
 	}
 	u := newUpgrade(t, extraTOML)
-	u.execute(walletsSQL)
+	u.execute(walletsSQL + `; ALTER TABLE wallets OWNER TO app`)
 	u.startRelease(release)
 	id := u.rehearseAndApprove("interrupted", landing.source)
 	u.restartServer(landing.failpoint + "=stop")
@@ -71,6 +71,9 @@ func upgradeDuringLanding(t *testing.T, release string, landing interruptedLandi
 	stopDeposits := u.startDeposits()
 	require.NoError(t, u.Install(u.ctx))
 	depositCount := stopDeposits()
+	if releaseCommit != lastReleaseCommit {
+		require.Zero(t, u.queryInteger(`SELECT count(*) FROM pgland_shadow.attachments`))
+	}
 	require.NoError(t, u.Servers[0].Kill(u.ctx))
 	require.NoError(t, u.BranchHosts[0].Stop(u.ctx))
 	u.setExecutable(devclustertest.BuildExecutable(t))

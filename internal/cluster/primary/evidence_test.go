@@ -100,11 +100,13 @@ func TestNoStatementReachesARevertedDiskBeforeItsProbe(t *testing.T) {
 }
 
 // Servers of schema version 73 run on for 2 s after an upgrade. They add no offset, so after a restart they would draw a skipped number.
-func TestEarlierReleaseCannotDrawAConfirmation(t *testing.T) {
+func TestEarlierReleaseDrawsNoNumberThatIsEvidence(t *testing.T) {
 	t.Parallel()
 	_, pool := startCluster(t, 0)
-	_, err := pool.Exec(t.Context(), `SELECT max(nextval('pgland.confirmations')) FROM generate_series(1, 33)`)
-	assert.ErrorContains(t, err, "does not exist")
+	var isEvidence bool
+	err := pool.QueryRow(t.Context(), `SELECT max(nextval('pgland.confirmations')) >= (SELECT first_confirmation FROM pgland.origin) FROM generate_series(1, 33)`).Scan(&isEvidence)
+	require.NoError(t, err)
+	assert.False(t, isEvidence)
 }
 
 // The offset of a primary whose clock was a year ahead equals a new primary whose clock is a year behind.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -147,6 +148,17 @@ func convertError(err error) *problemError {
 		return newProblem(model.ErrorInternal, "internal error: the server's log has the cause")
 	}
 	return newProblem(model.ErrorUnavailable, "the database is unavailable: the server's log has the cause")
+}
+
+// attributeErrorToUpgrade adds the cause to c.err if `pgland init` has changed the schema, which this server notices only after a moment.
+func (c *call) attributeErrorToUpgrade(ctx context.Context) {
+	if c.Backend == nil || !isDefect(c.err) {
+		return
+	}
+	err := install.CheckVersion(ctx, c.Pool)
+	if _, isVersionError := errors.AsType[*install.VersionError](err); isVersionError || errors.Is(err, install.ErrOtherFunctions) {
+		c.err = errors.Join(err, c.err)
+	}
 }
 
 // isDefect reports whether err would recur on every retry. Failures of a

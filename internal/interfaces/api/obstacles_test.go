@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -21,4 +22,16 @@ func TestStatusNamesRejectedLoginsAndDisabledEventTriggers(t *testing.T) {
 	problems := strings.Join(status.Problems, "\n")
 	assert.Contains(t, problems, "the login pgland_run_app is rejected")
 	assert.Contains(t, problems, "pgland_ddl_names")
+}
+
+func TestErrorAfterAnUpgradeIsA503(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, schemaSQL)
+	f := serveDatabase(t, database)
+	database.Exec(t, `ALTER TABLE pgland.proposals RENAME TO renamed_proposals`)
+	status, _ := f.sendRequest(t, http.MethodGet, "/v1/proposals", f.token)
+	require.Equal(t, http.StatusInternalServerError, status)
+	database.Exec(t, `DELETE FROM pgland.function_set`)
+	status, body := f.sendRequest(t, http.MethodGet, "/v1/proposals", f.token)
+	assert.Equal(t, http.StatusServiceUnavailable, status, body)
 }

@@ -98,6 +98,7 @@ func addRawOperation[Input, Output any](a *API, operation huma.Operation, handle
 		var response *Output
 		response, current.err = handle(ctx, current, input)
 		if current.err != nil {
+			current.attributeErrorToUpgrade(ctx)
 			return nil, convertError(current.err)
 		}
 		return response, nil
@@ -121,6 +122,7 @@ func (a *API) serveCall(ctx huma.Context, next func(huma.Context)) {
 		current.err = validateQuery(ctx)
 	}
 	if current.err != nil {
+		current.attributeErrorToUpgrade(ctx.Context())
 		_, writer := humago.Unwrap(ctx)
 		problem := convertError(current.err)
 		writeProblem(writer, problem)
