@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/pgland/pgland/internal/sql/proposal"
 )
 
 const (
@@ -20,10 +23,21 @@ const (
 	maxErrorBytes       = 1 << 20
 	truncatedFieldBytes = 8 << 10
 
+	// maxQuotedBytes fits in the buffers of a socket whose client does not read.
+	maxQuotedBytes = 64 << 10
+
 	messageHeaderBytes = 5
 	errorMessageType   = 'E'
 	noticeMessageType  = 'N'
 )
+
+// CanQuoteLargeStatement reports whether the context of an error can quote a nested statement of p
+// that is computed, or is part of a DO block of over maxQuotedBytes.
+func (p *Program) CanQuoteLargeStatement() bool {
+	return p.Dependencies != nil && p.Dependencies.IsOpaque || slices.ContainsFunc(p.File.Statements, func(statement proposal.Statement) bool {
+		return len(statement.SQL) > maxQuotedBytes && strings.EqualFold(statement.SQL[:2], "do")
+	})
+}
 
 // limitMessages keeps the proposal's code from exhausting this process's memory with one error or notice.
 func limitMessages(config *pgconn.Config) {

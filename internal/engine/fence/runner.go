@@ -148,6 +148,9 @@ type Transaction struct {
 	// LockWait is added to the time that the transaction may wait for one lock while
 	// no customer waits for it.
 	LockWait time.Duration
+	// IsInterruptFatal makes the watchdog terminate the session instead of cancelling its statement. Either message quotes
+	// the nested statements, and so can fill the socket of a paused server. A signal ends that write only for a termination.
+	IsInterruptFatal bool
 }
 
 // Run calls body inside a guarded transaction, and rolls back unless body has
@@ -169,7 +172,9 @@ func (r *Runner) Run(ctx context.Context, transaction Transaction, body func(con
 	guardedContext, abort := context.WithCancel(ctx)
 	defer abort()
 	pid := guard.connection.PgConn().PID()
-	limits := watchdogLimits{wait: guard.timeout, lock: guard.timeout + transaction.LockWait, transaction: r.Limits.TransactionTimeout}
+	limits := watchdogLimits{
+		wait: guard.timeout, lock: guard.timeout + transaction.LockWait, transaction: r.Limits.TransactionTimeout, isInterruptFatal: transaction.IsInterruptFatal,
+	}
 	err = guard.begin(ctx, transaction)
 	if err != nil {
 		closeConnection(guard.connection)

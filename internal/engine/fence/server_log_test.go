@@ -46,3 +46,19 @@ func TestInterruptReleasesLocksWhileTheServerLogIsBlocked(t *testing.T) {
 	})
 	requireFenceError(t, err, fence.KindTimeout)
 }
+
+// PostgreSQL logs a termination before it releases locks, unless log_min_messages is panic.
+func TestDumpsAndTracesKeepTheServerLogOff(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.run(func(ctx context.Context, _ *fence.Guard) error {
+		for _, call := range []string{
+			`set_plan_dumps($1, true, NULL)`, `set_plan_dumps($1, false, NULL)`,
+			`set_tracing($1, true)`, `set_plan_dumps($1, true, NULL)`, `set_plan_dumps($1, false, NULL)`, `set_tracing($1, false)`,
+		} {
+			_, err := f.connection.Exec(ctx, `SELECT pgland.`+call, secret)
+			require.NoError(t, err)
+			assert.Equal(t, "panic", pgtest.QueryValue[string](t, f.connection, `SHOW log_min_messages`), call)
+		}
+		return nil
+	}))
+}

@@ -53,6 +53,8 @@ type watchdogLimits struct {
 	// lock limits the transaction's own wait for one lock.
 	lock        time.Duration
 	transaction time.Duration
+	// isInterruptFatal is Transaction.IsInterruptFatal.
+	isInterruptFatal bool
 }
 
 // watchdogReport is the result of pgland.watch_transaction.
@@ -93,7 +95,8 @@ func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) 
 		return nil, fmt.Errorf("connect the watchdog: %w", err)
 	}
 	// The first poll compiles and plans, which must not happen while a customer waits.
-	_, err = w.connection.Exec(ctx, `SELECT pgland.inspect_locks(0, 0), pgland.find_due_deadlock_check('1s', '0')`)
+	_, err = w.connection.Exec(ctx, `SELECT pgland.inspect_locks(0, 0), pgland.find_due_deadlock_check('1s', '0'),
+		pgland.inspect_waits(0, NULL, NULL), pgland.find_possible_deadlock_check('1s', '0')`)
 	if err != nil {
 		closeConnection(w.connection)
 		return nil, fmt.Errorf("prepare the watchdog: %w", err)
@@ -160,8 +163,8 @@ func (w *watchdog) start(ctx context.Context, guardedPID uint32, watchKey int64,
 		var report watchdogReport
 		report.err = w.connection.QueryRow(ctx, `
 			SELECT coalesce(cause, ''), has_terminated, coalesce(blocker_pid, 0), coalesce(last_wait, '0')
-			FROM pgland.watch_transaction($1, $2, $3, $4, $5, $6)`,
-			guardedPID, watchKey, getInterruptTime(limits.wait), limits.wait, limits.lock, limits.transaction,
+			FROM pgland.watch_transaction($1, $2, $3, $4, $5, $6, $7)`,
+			guardedPID, watchKey, getInterruptTime(limits.wait), limits.wait, limits.lock, limits.transaction, limits.isInterruptFatal,
 		).Scan(&report.cause, &report.hasTerminated, &report.blockerPID, &report.lastWait)
 		if report.err != nil {
 			abort()

@@ -139,7 +139,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 		options.RehearsedRows = a.request.AuthorRows
 	}
 	transaction := fence.Transaction{
-		Connection: a.session.GetConnection(),
+		Connection: a.session.GetConnection(), IsInterruptFatal: a.program.CanQuoteLargeStatement(),
 		Begin: func(ctx context.Context, watchKey int64) (err error) {
 			options.WatchKey = watchKey
 			options.Cipher, err = a.lander.Pool.GetCipher(ctx)

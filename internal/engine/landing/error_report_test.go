@@ -8,10 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
@@ -42,7 +40,12 @@ func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex)
 		if socket, isTCP := server.(*net.TCPConn); isTCP {
 			_ = socket.SetReadBuffer(1 << 20) // This disables the kernel's growth of the buffer.
 		}
-		go func() { _, _ = io.Copy(server, client); _ = server.Close() }()
+		go func() {
+			_, _ = io.Copy(server, client)
+			pause.RLock() // A paused server closes no socket.
+			defer pause.RUnlock()
+			_ = server.Close()
+		}()
 		_, _ = io.Copy(pausableWriter{client, pause}, server)
 	}
 	go func() {
@@ -53,16 +56,38 @@ func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex)
 	return listener.Addr().String()
 }
 
-// This is expected to fail: PostgreSQL sends an error, whose context quotes the nested statement,
-// before it aborts the transaction, and handles no signal meanwhile. The proxy simulates a paused server.
-func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
+// newProxiedFixture returns a fixture whose server reads no response while pause is locked.
+func newProxiedFixture(t *testing.T, pause *sync.RWMutex) *fixture {
 	t.Parallel()
-	database := *installtest.NewDatabase(t, schemaSQL+pauseSQL)
-	var pause sync.RWMutex
+	database := *installtest.NewDatabase(t, schemaSQL+pauseSQL+`CREATE TABLE failures (statement_bytes int)`)
 	address := database.Instance.GetAddress()
-	database.ServiceURL = strings.Replace(database.ServiceURL, address, startPausableProxy(t, address, &pause), 1)
-	f := startFixture(t, &database)
-	f.write(`CREATE TABLE failures (statement_bytes int)`)
+	database.ServiceURL = strings.Replace(database.ServiceURL, address, startPausableProxy(t, address, pause), 1)
+	return startFixture(t, &database)
+}
+
+// The context of the watchdog's interrupt quotes the nested statement.
+func TestInterruptOfALargeStatementNeedsNoServer(t *testing.T) {
+	var pause sync.RWMutex
+	f := newProxiedFixture(t, &pause)
+	// This disables the socket's timeout, so that only the watchdog can release the row.
+	request := f.prepare(`DO $$ BEGIN
+		UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+		EXECUTE coalesce((SELECT 'SELECT set_config(''tcp_user_timeout'', ''0'', true), pause() --' || repeat('x', statement_bytes) FROM failures), 'SELECT'); END $$`, 0)
+	f.write(`INSERT INTO failures VALUES (16 << 20)`)
+	f.write(`SET lock_timeout = '20s'`)
+	finished := f.startPausedAttempt(request, f.Connect(t))
+	pause.Lock()
+	_, err := f.customer.Exec(t.Context(), `UPDATE accounts SET status = 'viewed' WHERE id = 1`)
+	pause.Unlock()
+	require.NoError(t, err)
+	require.Error(t, pgtest.ReceiveValue(t, finished))
+}
+
+// PostgreSQL sends an error, whose context quotes the nested statement, before it
+// aborts the transaction, and handles no signal meanwhile. Only the socket's timeout ends that.
+func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
+	var pause sync.RWMutex
+	f := newProxiedFixture(t, &pause)
 	observer := f.Connect(t)
 
 	// updateDuringErrorReport returns the error of a customer's update, once the landing's backend satisfies condition.
@@ -89,7 +114,5 @@ func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
 	require.NoError(t, updateDuringErrorReport(1000, `state <> 'active'`))
 	lockTimeout := 2 * generousLimits.FenceTimeout
 	f.write(fmt.Sprintf(`SET lock_timeout = %d`, lockTimeout.Milliseconds()))
-	err := updateDuringErrorReport(16<<20, `wait_event = 'ClientWrite'`)
-	require.Equal(t, pgerrcode.LockNotAvailable, sqlstate.GetCode(err), err)
-	t.Skip("expected failure: the customer waited for the landing's row lock for ", lockTimeout)
+	require.NoError(t, updateDuringErrorReport(16<<20, `wait_event = 'ClientWrite'`))
 }

@@ -82,6 +82,7 @@ BEGIN
     ['auto_explain.log_analyze', 'on'], ['auto_explain.log_timing', 'off'], ['auto_explain.log_buffers', 'off'],
     ['auto_explain.log_parameter_max_length', '-1'], ['auto_explain.sample_rate', '1'], ['auto_explain.log_min_duration', '0']]
   LOOP
+    CONTINUE WHEN setting[1] = 'log_min_messages' AND current_setting(setting[1]) = 'panic'; -- See begin_execution.
     -- An assignment, unlike PERFORM, starts no statement. NULL restores the default.
     setting[2] := set_config(setting[1], CASE WHEN is_enabled THEN setting[2] END, true);
   END LOOP;

@@ -25,7 +25,7 @@ BEGIN
 END $$;
 
 -- Turns on or off the messages in which PostgreSQL sends the client each rewritten query as a node tree, with
--- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs only FATAL meanwhile.
+-- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs at most FATAL meanwhile.
 -- It returns a function of watched_oids that the session has called, even if that call failed, or ''.
 CREATE OR REPLACE FUNCTION pgland.set_plan_dumps(secret text, is_enabled boolean, watched_oids oid[]) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET auto_explain.log_min_duration = -1 AS $$
@@ -39,7 +39,8 @@ BEGIN
     called_function := coalesce((SELECT min(oid)::regprocedure::text FROM unnest(watched_oids) oid WHERE pg_stat_get_xact_function_calls(oid) IS NOT NULL), '');
   END IF;
   -- NULL restores the default. A trace that is still running needs the level that set_tracing has set.
-  new_values := set_config('log_min_messages', CASE WHEN is_enabled THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
+  new_values := set_config('log_min_messages', CASE WHEN current_setting('log_min_messages') = 'panic' THEN 'panic' -- See begin_execution.
+      WHEN is_enabled THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
     || set_config('client_min_messages', CASE WHEN is_enabled THEN 'log' END, true)
     || set_config('debug_pretty_print', CASE WHEN is_enabled THEN 'off' END, true)
     || set_config('debug_print_rewritten', is_enabled::text, true);

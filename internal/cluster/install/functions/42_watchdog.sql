@@ -95,6 +95,48 @@ BEGIN
   INTO waiter_pid, is_row_wait, waiter_count, delayed_pids, deadlocked_pid, waiting_since, blocker_pid, is_ending_try, remaining_time, is_deadlock_check_near;
 END $$;
 
+-- Reading 10,000 locks takes about 6 ms, during which the watchdog cannot act.
+CREATE OR REPLACE FUNCTION pgland.has_large_lock_table() RETURNS boolean LANGUAGE sql
+RETURN (SELECT count(*) > 10000 FROM pg_catalog.pg_lock_status());
+
+-- inspect_locks without a reading of the lock table. It finds no deadlocked_pid and no expected commit, and a wait
+-- begins at the first poll that sees it. previous_since and previous_blocker_pid are results of the previous poll.
+CREATE OR REPLACE FUNCTION pgland.inspect_waits(guarded_pid integer, previous_since timestamptz, previous_blocker_pid integer,
+  OUT waiter_pid integer, OUT is_row_wait boolean, OUT waiter_count integer, OUT delayed_pids integer[], OUT deadlocked_pid integer,
+  OUT waiting_since timestamptz, OUT blocker_pid integer, OUT is_ending_try boolean, OUT remaining_time interval, OUT is_deadlock_check_near boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  WITH waits AS MATERIALIZED (SELECT pid, wait_event FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock' AND pid <> guarded_pid),
+  waiters AS MATERIALIZED (
+    SELECT * FROM waits WHERE guarded_pid = ANY (pg_blocking_pids(pid)) AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid))
+  SELECT (SELECT pid FROM waiters ORDER BY wait_event <> 'transactionid' LIMIT 1), EXISTS (SELECT FROM waiters WHERE wait_event = 'transactionid'),
+    (SELECT count(*) FROM waiters), ARRAY(SELECT pid FROM waiters UNION SELECT pid FROM waits WHERE wait_event = 'tuple'), (pg_blocking_pids(guarded_pid))[1]
+  INTO waiter_pid, is_row_wait, waiter_count, delayed_pids, blocker_pid;
+  is_ending_try := (blocker_pid = pg_backend_pid()) IS TRUE;
+  blocker_pid := nullif(blocker_pid, pg_backend_pid());
+  IF blocker_pid IS NOT NULL THEN
+    waiting_since := coalesce(CASE WHEN blocker_pid = previous_blocker_pid THEN previous_since END, clock_timestamp());
+  END IF;
+  IF pg_try_advisory_lock(1885826159, guarded_pid) THEN
+    PERFORM pg_advisory_unlock(1885826159, guarded_pid);
+  ELSE
+    remaining_time := '0';
+  END IF;
+  is_deadlock_check_near := coalesce(waiter_pid, blocker_pid) IS NOT NULL;
+END $$;
+
+-- find_due_deadlock_check without a reading of the lock table. Any waiting statement that is old enough counts.
+CREATE OR REPLACE FUNCTION pgland.find_possible_deadlock_check(deadlock_timeout interval, horizon interval) RETURNS integer
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT pid FROM pg_stat_get_activity(NULL)
+    WHERE wait_event_type = 'Lock' AND query_start + deadlock_timeout - horizon <= clock_timestamp()
+      AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND NOT (pg_get_userbyid(usesysid) = 'pgland' OR starts_with(pg_get_userbyid(usesysid), 'pgland_run_'))
+    LIMIT 1);
+END $$;
+
 -- The watchdog. It runs in a service session until the transaction of guarded_pid
 -- releases watch_key. It needs nothing more from its client, so it works while the pgland
 -- server is paused, and a proposal's code cannot affect it.
@@ -103,7 +145,7 @@ END $$;
 -- interrupt_limit or will before the expected commit, when the transaction has waited for
 -- one lock for lock_limit, in a deadlock, before a customer's deadlock check, or after
 -- time_limit. It terminates the session when a wait reaches wait_limit, or when an
--- interrupt has no effect.
+-- interrupt has no effect. With is_interrupt_fatal, each interrupt is a termination.
 --
 -- Its first notice has the database's deadlock_timeout and clock, and each later one the cause of an
 -- interrupt. cause is NULL unless end_try has not followed the last interrupt. blocker_pid
@@ -111,7 +153,7 @@ END $$;
 -- a session had been waiting for the transaction when that ended.
 CREATE OR REPLACE FUNCTION pgland.watch_transaction(
   guarded_pid integer, watch_key bigint, interrupt_limit interval, wait_limit interval, lock_limit interval, time_limit interval,
-  OUT cause text, OUT has_terminated boolean, OUT blocker_pid integer, OUT last_wait interval)
+  is_interrupt_fatal boolean DEFAULT false, OUT cause text, OUT has_terminated boolean, OUT blocker_pid integer, OUT last_wait interval)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '4ms' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   started_at timestamptz := clock_timestamp();
@@ -132,6 +174,10 @@ DECLARE
   waited interval;
   checker_pid integer;
   may_cancel boolean;
+  is_deadlock_check_near boolean := false;
+  waiting_since timestamptz;
+  has_large_lock_table boolean := pgland.has_large_lock_table();
+  locks_counted_at timestamptz := clock_timestamp();
   is_announced boolean := pgland.announce_guard(guarded_pid, wait_limit);
 BEGIN
   has_terminated := false;
@@ -151,7 +197,7 @@ BEGIN
     END;
     is_announced := is_announced OR pgland.announce_guard(guarded_pid, wait_limit);
     -- Waits are rare before begin_locking, so only every third poll then reads the lock table.
-    IF cause IS NULL AND waiter_pid IS NULL AND pg_try_advisory_lock(1885826159, guarded_pid) THEN
+    IF cause IS NULL AND waiter_pid IS NULL AND NOT is_deadlock_check_near AND pg_try_advisory_lock(1885826159, guarded_pid) THEN
       PERFORM pg_advisory_unlock(1885826159, guarded_pid);
       CONTINUE WHEN polled_at - inspected_at BETWEEN interval '0' AND interval '10ms';
       previous_poll_at := inspected_at;
@@ -164,8 +210,21 @@ BEGIN
       blocked_time + (polled_at - previous_poll_at) BETWEEN interrupt_limit - interval '8ms' AND least(interrupt_limit + '5ms', wait_limit) - interval '2ms'
       OR cause IS NOT NULL AND EXISTS (SELECT FROM pg_stat_get_activity(guarded_pid) a WHERE a.state = 'idle in transaction' AND state_change < interrupted_at))
     THEN
-      state := pgland.inspect_locks(guarded_pid, watch_key);
+      IF has_large_lock_table THEN
+        state := pgland.inspect_waits(guarded_pid, waiting_since, blocker_pid);
+      ELSE
+        state := pgland.inspect_locks(guarded_pid, watch_key);
+        -- The lock table can have grown since the start.
+        IF clock_timestamp() - polled_at > interval '8ms' AND polled_at - locks_counted_at > interval '250ms'
+          AND cause IS NULL AND state.waiter_pid IS NULL AND NOT state.is_deadlock_check_near
+        THEN
+          has_large_lock_table := pgland.has_large_lock_table();
+          locks_counted_at := clock_timestamp();
+        END IF;
+      END IF;
     END IF;
+    waiting_since := state.waiting_since;
+    is_deadlock_check_near := state.is_deadlock_check_near;
     blocker_pid := coalesce(state.blocker_pid, blocker_pid);
     row_waiter_pid := CASE WHEN cause IS NOT NULL OR state.remaining_time IS NULL THEN NULL
                            WHEN state.is_row_wait THEN state.waiter_pid ELSE row_waiter_pid END;
@@ -190,8 +249,10 @@ BEGIN
     END IF;
 
     IF cause IS NULL THEN
-      IF state.is_deadlock_check_near AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN
-        checker_pid := pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms');
+      -- While the transaction waits, one request for a lock of its own can complete a cycle.
+      IF is_deadlock_check_near AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL OR waiting_since IS NOT NULL) THEN
+        checker_pid := CASE WHEN has_large_lock_table THEN pgland.find_possible_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms')
+                            ELSE pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms') END;
       END IF;
       IF waiter_pid IS NOT NULL AND waited + greatest(state.remaining_time, '0') >= interrupt_limit THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);
@@ -215,13 +276,15 @@ BEGIN
         interrupted_at := polled_at;
         -- This fails once finish_fence has passed.
         may_cancel := pg_try_advisory_lock(-watch_key);
-        PERFORM pg_cancel_backend(guarded_pid) WHERE may_cancel;
+        has_terminated := may_cancel AND is_interrupt_fatal;
+        PERFORM CASE WHEN has_terminated THEN pg_terminate_backend(guarded_pid) ELSE pg_cancel_backend(guarded_pid) END WHERE may_cancel;
         -- This comes last, because it ends the session if the client is gone. watch_sessions then takes over.
         RAISE INFO '%', cause USING DETAIL = extract(epoch FROM waited) || 's', HINT = state.waiter_count;
+        EXIT WHEN has_terminated;
       END IF;
     ELSIF NOT state.is_ending_try THEN
       has_terminated := waited >= wait_limit OR polled_at - interrupted_at > CASE
-        WHEN checker_pid IS NOT NULL AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL) THEN interval '8ms'
+        WHEN checker_pid IS NOT NULL AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL OR waiting_since IS NOT NULL) THEN interval '8ms'
         ELSE greatest(wait_limit, '250ms') END;
       EXIT WHEN has_terminated;
       -- A backend ignores a cancellation between two statements.
@@ -234,13 +297,18 @@ BEGIN
   END LOOP;
   last_wait := CASE WHEN waiter_pid IS NOT NULL THEN blocked_time + (clock_timestamp() - polled_at) END;
   IF has_terminated THEN
-    PERFORM pg_terminate_backend(guarded_pid), set_config('lock_timeout', '1s', true);
+    PERFORM set_config('lock_timeout', '2ms', true);
     -- The backend keeps its locks until it has rolled back, and its priority only while it is guarded.
-    BEGIN
-      PERFORM pg_advisory_xact_lock_shared(watch_key);
-    EXCEPTION WHEN lock_not_available THEN
-      NULL;
-    END;
+    -- It first sends the termination's message to its client. If the socket is full, only a further signal ends that write.
+    FOR poll IN 1 .. 500 LOOP
+      BEGIN
+        PERFORM pg_terminate_backend(guarded_pid);
+        PERFORM pg_advisory_xact_lock_shared(watch_key);
+        EXIT;
+      EXCEPTION WHEN lock_not_available THEN
+        NULL;
+      END;
+    END LOOP;
   END IF;
   PERFORM pg_advisory_unlock_all();
 EXCEPTION WHEN query_canceled OR OTHERS THEN
