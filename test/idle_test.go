@@ -81,7 +81,7 @@ func TestLandingArmsTheGateAndWaitsForAnUnarmedWriter(t *testing.T) {
 	t.Parallel()
 	const (
 		isDisarmedSQL = `SELECT NOT pgland.is_gate_armed()`
-		hasTicketSQL  = `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'pgland.gate_tickets'::regclass)`
+		hasTicketSQL  = `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'pgland.ticket_view'::regclass)`
 	)
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.disarm_timeout = '1ms'\nscheduler.disarm_min_rate = 0")
 	customer := pgtest.Connect(t, h.GetAppURL())

@@ -86,7 +86,9 @@ func (i *inspection) checkEventTriggers(ctx context.Context) error {
 		check: "commit_gate", level: LevelError,
 		query: `SELECT 'pgland_pass_gate' WHERE 2 > (
 		          SELECT count(*) FROM pg_trigger WHERE tgrelid IN (to_regclass('pgland.gate_tickets'), to_regclass('pgland.deferred_tickets'))
-		            AND tgenabled = 'A' AND tginitdeferred)`,
+		            AND tgenabled = 'A' AND tginitdeferred)
+		          OR to_regclass('pgland.ticket_view') IS NOT NULL AND 2 > (
+		            SELECT count(*) FROM pg_trigger WHERE tgrelid = to_regclass('pgland.ticket_view') AND (tginitdeferred OR tgname = 'pgland_skip_row'))`,
 		problem: "landings cannot fence customers' commits, because a trigger is missing, not enabled always or not deferred",
 		success: "the commit gate is enabled",
 		fix:     "Run `pgland init`. If the trigger is missing: " + reinstallFix,

@@ -30,7 +30,7 @@ var (
 	// serviceDefiners are granted only to the role pgland.
 	serviceDefiners = strings.Fields(`
 		pgland.check_history pgland.expire_declarations pgland.get_custom_settings pgland.read_process_status pgland.republish_requested_table pgland.reserve_keys
-		pgland.arm_gate pgland.disarm_gate pgland.log_restart_point pgland.terminate_realtime_runners pgland.update_dump_members
+		pgland.arm_gate pgland.count_remaining_values pgland.disarm_gate pgland.log_restart_point pgland.terminate_realtime_runners pgland.update_dump_members
 		pgland_shadow.abandon_job pgland_shadow.add_hot_rows pgland_shadow.adopt_job pgland_shadow.attach_job pgland_shadow.change_placeholders
 		pgland_shadow.analyze_swapped_table pgland_shadow.create_rewrite_queue pgland_shadow.set_polled_tables
 		pgland_shadow.complete_key pgland_shadow.create_copy pgland_shadow.create_index pgland_shadow.create_job pgland_shadow.create_log
@@ -45,7 +45,7 @@ var (
 		pgland.begin_schema_guard pgland.end_schema_guard pgland.create_probe_view
 		pgland.delete_captured_rows pgland.disable_functions pgland.end_branch_execution pgland.get_trace_counters pgland.count_captured_rows
 		pgland.insert_effects pgland.insert_landed_verdict pgland.insert_row_chunk pgland.insert_trigger_event pgland.list_captured_rows
-		pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions
+		pgland.limit_notifications pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions
 		pgland.set_capture_level pgland.set_typed_capture pgland.set_deadlock_detection pgland.set_event_triggers pgland.set_plan_dumps pgland.set_tracing pgland.watch_untracked_state
 		pgland.redirect_sequences pgland.skip_trigger pgland_shadow.create_sequence_range pgland_shadow.verify_sequence_ranges
 		pgland_shadow.begin_swap pgland_shadow.create_job_table pgland_shadow.create_mirror pgland_shadow.delete_effects pgland_shadow.exchange_files_early pgland_shadow.lock_tables

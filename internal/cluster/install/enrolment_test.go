@@ -71,6 +71,7 @@ func TestNoCatalogLoadsWhileOwnTriggersAreOff(t *testing.T) {
 		`ALTER EVENT TRIGGER pgland_drop ENABLE`,
 		`ALTER TABLE pgland.gate_tickets DISABLE TRIGGER ALL`,
 		`ALTER TABLE pgland.gate_tickets ENABLE TRIGGER ALL`,
+		`DROP TRIGGER pgland_pass_gate ON pgland.ticket_view`,
 	} {
 		version := loadCatalog(t, database.RunnerURL).SchemaVersion
 		database.Exec(t, script)

@@ -16,13 +16,13 @@ import (
 const (
 	privilegesPath = "functions/99_privileges.sql"
 
-	// installedObjectsSQL lists the routines and views that any build's function files created. A migration creates pgland.barrier.
+	// installedObjectsSQL lists the routines and views that any build's function files created. Migrations create the two omitted views.
 	installedObjectsSQL = `(
 		SELECT oid, format('%s.%s', pronamespace::regnamespace, proname) AS name, format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) AS drop_sql
 		FROM pg_proc WHERE pgland.is_installed_object(pronamespace, proname)
 		UNION ALL
 		SELECT oid, format('%s.%s', relnamespace::regnamespace, relname), format('DROP VIEW IF EXISTS %s CASCADE', oid::regclass)
-		FROM pg_class WHERE relkind = 'v' AND relname <> 'barrier' AND pgland.is_installed_object(relnamespace, relname)) installed`
+		FROM pg_class WHERE relkind = 'v' AND relname NOT IN ('barrier', 'ticket_view') AND pgland.is_installed_object(relnamespace, relname)) installed`
 )
 
 // functionScripts define the functions, views, triggers and privileges. All of them
@@ -74,7 +74,7 @@ func dropOwnTriggers(ctx context.Context, transaction pgx.Tx) error {
 		UNION ALL
 		SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
 		FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
-		WHERE relnamespace = 'pgland'::regnamespace AND pronamespace = relnamespace AND relname NOT IN ('gate_tickets', 'commit_tickets', 'deferred_tickets')`)
+		WHERE relnamespace = 'pgland'::regnamespace AND pronamespace = relnamespace AND relname NOT IN ('ticket_view', 'gate_tickets', 'commit_tickets', 'deferred_tickets')`)
 }
 
 func installFunctions(ctx context.Context, transaction pgx.Tx) error {

@@ -150,7 +150,7 @@ func TestInstallDefersTheGateTriggerInOpenSessions(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, gateSchemaSQL)
 	// This is the trigger as a dump restores it.
-	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.gate_tickets EXECUTE FUNCTION pgland.pass_gate()`)
+	database.Exec(t, `CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.ticket_view EXECUTE FUNCTION pgland.pass_gate()`)
 	customer, landing := pgtest.Connect(t, database.AppURL), database.Connect(t)
 	pgtest.Execute(t, customer, `BEGIN; SELECT add_note()`)
 	const hasDeferredSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pgland.deferred_tickets'::regclass AND pid = pg_backend_pid())`
@@ -206,7 +206,7 @@ func TestUpdateTakesItsTicketBeforeItWaitsForARow(t *testing.T) {
 		return pgtest.QueryValue[bool](t, holder, fmt.Sprintf(`SELECT pg_blocking_pids(%d) <> '{}'`, pid))
 	}, time.Minute, time.Millisecond)
 	assert.True(t, pgtest.QueryValue[bool](t, holder,
-		fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND relation = 'pgland.gate_tickets'::regclass)`, pid)))
+		fmt.Sprintf(`SELECT EXISTS (SELECT FROM pg_locks WHERE pid = %d AND relation = 'pgland.ticket_view'::regclass)`, pid)))
 	pgtest.Execute(t, holder, `ROLLBACK`)
 	require.NoError(t, <-updated)
 

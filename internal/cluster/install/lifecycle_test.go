@@ -107,7 +107,7 @@ func TestOwnerChangeWaitsForNoCustomer(t *testing.T) {
 	database := newOwnCluster(t)
 	admin := database.Connect(t)
 	pgtest.Execute(t, admin, `CREATE ROLE dba SUPERUSER; SET event_triggers = off;
-		ALTER TABLE pgland.gate OWNER TO dba; ALTER TABLE pgland.gate_tickets OWNER TO dba; RESET event_triggers`)
+		ALTER TABLE pgland.gate OWNER TO dba; ALTER TABLE pgland.gate_tickets OWNER TO dba; ALTER VIEW pgland.ticket_view OWNER TO dba; RESET event_triggers`)
 	customer := database.Connect(t)
 	pgtest.Execute(t, customer, `BEGIN; INSERT INTO accounts VALUES (1); SET CONSTRAINTS ALL IMMEDIATE`)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

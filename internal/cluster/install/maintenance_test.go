@@ -59,6 +59,29 @@ func TestReindexDatabaseWaitsForNoWriterOnATableOfPgland(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestDatabaseVacuumFullWaitsForNoWriterOnATableOfPgland(t *testing.T) {
+	t.Parallel()
+	database := newOwnCluster(t)
+	// The transactions hold the locks that every write takes on pgland's tables, and none on a user's table.
+	pgtest.Execute(t, pgtest.Connect(t, database.AppURL), `BEGIN; SELECT pgland.register_write()`)
+	pgtest.Execute(t, pgtest.Connect(t, database.AppURL), `BEGIN; SET search_path = pg_catalog, pg_temp; SELECT pgland.register_write()`)
+	admin := database.Connect(t)
+	pgtest.Execute(t, admin, `SET lock_timeout = '5s'`)
+	_, err := admin.Exec(t.Context(), `VACUUM FULL`)
+	require.NoError(t, err)
+}
+
+// The trigger of a view does not fire under session_replication_role = replica.
+func TestWriterPassesTheGateAfterAChangeOfItsReplicationRole(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL)
+	customer, landing := database.Connect(t), database.Connect(t)
+	for _, role := range []string{"origin", "replica", "local", "replica", "origin"} {
+		requireGateOnlyAtCommit(t, customer, landing, `SET LOCAL session_replication_role = `+role+`; SELECT add_note()`)
+		requireGateOnlyAtCommit(t, customer, landing, `SELECT add_note(); SET LOCAL session_replication_role = `+role)
+	}
+}
+
 // This is expected to fail: PostgreSQL locks each trigger and publication membership that it drops.
 func TestDropTableTakesNoLockForEnrolment(t *testing.T) {
 	t.Parallel()

@@ -31,7 +31,7 @@ const (
 				SELECT array_agg(makeaclitem(grantee, 10, privileges, false))
 				FROM (SELECT CASE grantee WHEN relowner THEN 10 ELSE grantee END AS grantee, string_agg(privilege_type, ',') AS privileges
 				      FROM aclexplode(relacl) GROUP BY 1) grants)
-			WHERE oid IN (to_regclass('pgland.gate'), to_regclass('pgland.gate_tickets'), to_regclass('pgland.commit_tickets')) AND relowner <> 10
+			WHERE oid IN (to_regclass('pgland.gate'), to_regclass('pgland.ticket_view'), to_regclass('pgland.gate_tickets'), to_regclass('pgland.commit_tickets')) AND relowner <> 10
 			  AND EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pgland.handle_ddl_event'))
 			RETURNING oid, reltype
 		), types AS (

@@ -25,6 +25,8 @@ type observations struct {
 	// hasEndedChange is true once the deferred triggers have run.
 	hasEndedChange bool
 	createdRows    createdRowCounts
+	// limitedDuration is the sum of durations at the last check of QueueNotificationLimit.
+	limitedDuration time.Duration
 }
 
 func newObservations(program *Program) observations {
@@ -38,7 +40,7 @@ func (o observations) clone() observations {
 	return observations{
 		capture: o.capture.clone(), overwrites: o.overwrites.Clone(), effects: o.effects.clone(), checks: maps.Clone(o.checks),
 		durations: maps.Clone(o.durations), queuedEffectCounts: maps.Clone(o.queuedEffectCounts), filledImages: maps.Clone(o.filledImages),
-		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange, createdRows: o.createdRows,
+		summedCounts: maps.Clone(o.summedCounts), hasEndedChange: o.hasEndedChange, createdRows: o.createdRows, limitedDuration: o.limitedDuration,
 	}
 }
 

@@ -56,6 +56,8 @@ type Program struct {
 	smallImageTables []string
 	expectedTables   []model.TableResult
 	omittedColumns   OmittedColumns
+	// maxWriteBytes is 0 until OmitWideValues.
+	maxWriteBytes int
 }
 
 // boundStep is a step's SQL, and what is needed to locate an error in the file.

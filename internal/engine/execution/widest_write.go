@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -22,6 +23,8 @@ const (
 	maxOmittedWriteBytes = 24 << 20
 	// minOmittedValueBytes applies to the old and the new value together.
 	minOmittedValueBytes = 128 << 10
+	// maxSizeRatio is the factor by which a value, such as jsonb of small numbers, can exceed its text.
+	maxSizeRatio = 4
 )
 
 // omissibleTypeOIDs are the types for which the placeholder of pgland.format_partial_record is valid input.
@@ -80,10 +83,13 @@ func countFieldBytes(value string) int {
 
 // OmitWideValues selects the columns that a landing in place does not capture, so that no write in widest holds its
 // row's lock for too long. It returns a *model.Refusal if that is impossible. executed is nil if it is outdated.
+// The capture then also refuses a row that has grown beyond the limit since the rehearsal.
 func (p *Program) OmitWideValues(widest WidestWrite, executed *footprint.Footprint) error {
 	p.omittedColumns = nil
 	p.Overwrites.OmitsValues = false
+	p.maxWriteBytes = maxLockedWriteBytes
 	if widest.ByteCount <= maxLockedWriteBytes {
+		p.maxWriteBytes = max(p.maxWriteBytes, maxSizeRatio*widest.ByteCount)
 		return nil
 	}
 	if executed == nil || len(widest.WideWrites) == 0 {
@@ -108,6 +114,7 @@ func (p *Program) OmitWideValues(widest WidestWrite, executed *footprint.Footpri
 		if printedByteCount > maxLockedWriteBytes {
 			return newWideWriteRefusal(root.QualifiedName, printedByteCount, maxLockedWriteBytes)
 		}
+		p.maxWriteBytes = max(p.maxWriteBytes, maxSizeRatio*printedByteCount)
 	}
 	p.omittedColumns = omitted
 	p.Overwrites.OmitsValues = true
@@ -167,6 +174,9 @@ func (p *Program) OmitsValues() bool { return len(p.omittedColumns) > 0 }
 
 // queueOmissions applies the result of OmitWideValues. It precedes the baseline of the audit.
 func (t *Transaction) queueOmissions(batch *pgx.Batch) {
+	if t.program.maxWriteBytes > 0 && !t.options.IsRehearsal {
+		batch.Queue(`SELECT pg_catalog.set_config('pgland.max_write_bytes', $1, true)`, strconv.Itoa(t.program.maxWriteBytes))
+	}
 	if !t.program.OmitsValues() {
 		return
 	}

@@ -80,6 +80,9 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.program.OmitWideValues(a.request.Evidence.WidestWrite, executed); err != nil {
 		return err
 	}
+	if err := a.checkSequenceBudget(ctx); err != nil {
+		return err
+	}
 	if !a.IsUncontended() {
 		err := a.waitForBudget(ctx)
 		if err == nil {
@@ -112,10 +115,21 @@ func (a *attempt) run(ctx context.Context) error {
 			}
 		}
 		if a.getStrategy() == model.StrategyDirect {
-			return a.executeFence(ctx)
+			return a.runDirect(ctx)
 		}
 		return a.runTries(ctx)
 	})
+}
+
+// runDirect executes every step in the fence.
+func (a *attempt) runDirect(ctx context.Context) (err error) {
+	if a.sequenceBudget.needsRanges {
+		err = a.redirectSequences(ctx)
+	}
+	if err == nil {
+		err = a.executeFence(ctx)
+	}
+	return a.reviewRangeConflict(err)
 }
 
 // waitForBudget returns when fences are within their share. The wait is not part

@@ -108,6 +108,9 @@ func (a *attempt) runDryRun(ctx context.Context, parts []execution.Part) error {
 	if a.request.Evidence.Footprint.DefinesSettings || a.request.Evidence.Footprint.ReadsRowLocks() {
 		return nil // A rollback leaves custom settings defined, and the xmax of locked rows set.
 	}
+	if a.sequenceBudget.needsRanges {
+		return nil // It would draw values.
+	}
 	err := a.runGuarded(ctx, execution.Options{RecordsRows: true}, func(ctx context.Context) error {
 		a.guard.SetActivity("preparing a dry run")
 		batch := &pgx.Batch{}

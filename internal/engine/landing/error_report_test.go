@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,8 +27,9 @@ func (w pausableWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// startPausableProxy returns the address of a TCP proxy to serverAddress. While pause is locked, it reads no further responses.
-func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex) string {
+// startProxy returns the address of a TCP proxy to serverAddress. While pause is locked, it reads no further responses.
+// It writes those of each client to the result of wrapClient.
+func startProxy(t *testing.T, serverAddress string, pause *sync.RWMutex, wrapClient func(io.Writer) io.Writer) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -46,7 +48,7 @@ func startPausableProxy(t *testing.T, serverAddress string, pause *sync.RWMutex)
 			defer pause.RUnlock()
 			_ = server.Close()
 		}()
-		_, _ = io.Copy(pausableWriter{client, pause}, server)
+		_, _ = io.Copy(pausableWriter{wrapClient(client), pause}, server)
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
@@ -61,7 +63,7 @@ func newProxiedFixture(t *testing.T, pause *sync.RWMutex) *fixture {
 	t.Parallel()
 	database := *installtest.NewDatabase(t, schemaSQL+pauseSQL+`CREATE TABLE failures (statement_bytes int)`)
 	address := database.Instance.GetAddress()
-	database.ServiceURL = strings.Replace(database.ServiceURL, address, startPausableProxy(t, address, pause), 1)
+	database.ServiceURL = strings.Replace(database.ServiceURL, address, startProxy(t, address, pause, func(client io.Writer) io.Writer { return client }), 1)
 	return startFixture(t, &database)
 }
 
@@ -89,6 +91,7 @@ func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
 	var pause sync.RWMutex
 	f := newProxiedFixture(t, &pause)
 	observer := f.Connect(t)
+	var lockDuration time.Duration
 
 	// updateDuringErrorReport returns the error of a customer's update, once the landing's backend satisfies condition.
 	updateDuringErrorReport := func(statementBytes int, condition string) error {
@@ -105,6 +108,8 @@ func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
 			pause.Unlock()
 			require.Error(t, pgtest.ReceiveValue(t, finished))
 		}()
+		failedAt := time.Now()
+		defer func() { lockDuration = time.Since(failedAt) }()
 		require.NoError(t, pauser.Close(t.Context()))
 		pgtest.WaitUntilTrue(t, observer, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d AND (%s) IS NOT TRUE)`, pid, condition))
 		_, err := f.customer.Exec(t.Context(), `UPDATE accounts SET status = 'viewed' WHERE id = 1`)
@@ -115,4 +120,8 @@ func TestLargeErrorReportHoldsNoRowLock(t *testing.T) {
 	lockTimeout := 2 * generousLimits.FenceTimeout
 	f.write(fmt.Sprintf(`SET lock_timeout = %d`, lockTimeout.Milliseconds()))
 	require.NoError(t, updateDuringErrorReport(16<<20, `wait_event = 'ClientWrite'`))
+	t.Run("for the socket's timeout", func(t *testing.T) {
+		require.Greater(t, lockDuration, 500*time.Millisecond)
+		t.Skip("expected failure: the landing kept its row lock for ", lockDuration)
+	})
 }

@@ -30,6 +30,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.transaction.QueueNotificationLimit(batch)
 	a.queueVerdictPreparation(batch)
 	a.request.Evidence.Footprint.QueueUntrackedWatch(batch, a.transaction.Secret)
 	err = a.guard.StartFence(ctx, batch, fence.Fence{IsExclusive: isExclusive, IsCharged: isCharged(locks, isExclusive), IsRelaxed: a.isRelaxed()})
@@ -158,6 +159,8 @@ func (a *attempt) commit(ctx context.Context) error {
 	batch := &pgx.Batch{}
 	if a.request.Staged != nil {
 		a.guard.QueueCommitStart(batch)
+	} else {
+		a.transaction.QueueNotificationLimit(batch)
 	}
 	// A cursor WITH HOLD would run the proposal's code during COMMIT.
 	batch.Queue(`CLOSE ALL`)

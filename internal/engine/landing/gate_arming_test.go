@@ -151,7 +151,7 @@ func TestFenceFindsAnUnarmedWriterOfAViewsTable(t *testing.T) {
 
 func TestUnarmedWriterTakesATicketForAFurtherTable(t *testing.T) {
 	f := newDisarmedFixture(t)
-	const hasTicketSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'pgland.gate_tickets'::regclass)`
+	const hasTicketSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'pgland.ticket_view'::regclass)`
 	f.write(`BEGIN;` + insertNoteSQL)
 	require.NoError(t, f.lander.WaitForArmedGate(t.Context(), 0))
 	require.False(t, pgtest.QueryValue[bool](t, f.customer, hasTicketSQL))

@@ -113,6 +113,7 @@ type Landing struct {
 	// unfencedErrorCount counts the SQL errors of attempts with early steps.
 	unfencedErrorCount int
 	staleCopies        staleCopies
+	sequenceBudget     sequenceBudget
 }
 
 // NewLanding prepares the landing of request.
@@ -318,6 +319,7 @@ func (l *Landing) Attempt(ctx context.Context, unsavedAttempts ...model.Attempt)
 	}
 	if err == nil {
 		err = l.runWithSpaceLimit(ctx, current.run)
+		l.endSequenceUse(ctx, err)
 	}
 	err = l.reviewError(current.reviewOverwrite(err), current.barrier != nil || len(current.ungatedWrites) > 0)
 	outcome = Outcome{Strategy: l.getStrategy(), Result: current.result}

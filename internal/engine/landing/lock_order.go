@@ -77,7 +77,7 @@ func (a *assessor) findRangedSequences(ctx context.Context) error {
 // redirectSequences applies rule 2. The verdict claims the ranges.
 func (a *attempt) redirectSequences(ctx context.Context) error {
 	names := a.request.Evidence.Footprint.RangedSequences
-	if len(names) == 0 || !a.mayGenerateBeforeLock() {
+	if len(names) == 0 || !a.mayGenerateBeforeLock() && !a.sequenceBudget.needsRanges {
 		return nil
 	}
 	// A conflict can also appear as a unique violation.

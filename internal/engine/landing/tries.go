@@ -71,7 +71,7 @@ func (a *attempt) runTries(ctx context.Context) (err error) {
 		a.tryCount++
 		err = a.guard.Try(ctx, a.runTry)
 		contention := findRepeatableFailure(err, prepared)
-		if contention == nil || time.Now().After(deadline) || !a.request.Evidence.Footprint.CanRetryFromSavepoint() {
+		if contention == nil || time.Now().After(deadline) || !a.request.Evidence.Footprint.CanRetryFromSavepoint() || !a.hasSequenceBudget(ctx) {
 			return err
 		}
 		// Only the end of the transaction shows whether a lock had a long holder.

@@ -30,6 +30,9 @@ func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
 		"large row": {
 			`UPDATE accounts SET document = repeat('x', 2000000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
 		},
+		"large compressed row": {
+			`UPDATE accounts SET status = repeat('x', 1100000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
+		},
 		"many rows": {`UPDATE accounts SET balance = CASE id WHEN 1 THEN 50 ELSE balance END`, `SELECT`, "more rows than it can follow"},
 	} {
 		t.Run(name, func(t *testing.T) {

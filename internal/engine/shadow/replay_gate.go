@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	youngHolderWait = time.Second
 	// maxGateWait is well below the default of max_standby_streaming_delay.
 	maxGateWait = 10 * time.Second
+	// A server that is paused or cut off holds up the replay for at most gateIdleTimeout, or for
+	// remoteApplyIdleTimeout if customers' commits wait for that. The next attempt to swap starts a lost gate again.
+	gateIdleTimeout        = 2 * time.Second
+	remoteApplyIdleTimeout = 30 * time.Millisecond
 )
 
 // replayGate is the task that holds a job's gate on one standby.
@@ -34,12 +39,17 @@ type replayGate struct {
 }
 
 // startReplayGate returns once a session on standby holds the gate of the job jobID, which swaps tableOIDs.
-func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64, tableOIDs []uint32) (*replayGate, error) {
+// canDelayCommits is false for an asynchronous standby.
+func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64, tableOIDs []uint32, canDelayCommits bool) (*replayGate, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	config := standby.config.Copy()
-	// A server that is paused or cut off must not hold up the replay.
-	config.RuntimeParams["idle_in_transaction_session_timeout"] = "2s"
+	isDelayingCommits := func() bool { return canDelayCommits && s.remoteApply.isCurrent() }
+	idleTimeout := gateIdleTimeout
+	if isDelayingCommits() {
+		idleTimeout = remoteApplyIdleTimeout
+	}
+	config.RuntimeParams["idle_in_transaction_session_timeout"] = strconv.FormatInt(idleTimeout.Milliseconds(), 10)
 	config.RuntimeParams["transaction_timeout"] = "0"
 	config.RuntimeParams["lock_timeout"] = "100ms"
 	connection, err := pgx.ConnectConfig(ctx, config)
@@ -57,7 +67,7 @@ func (s *Stager) startReplayGate(ctx context.Context, standby *node, jobID int64
 	s.tasks.Go(func() {
 		defer gate.hasEnded.Store(true)
 		defer session.close()
-		for s.waitUntilReplayIsSafe(connection, jobID, tableOIDs) {
+		for s.waitUntilReplayIsSafe(connection, jobID, tableOIDs, func() bool { return idleTimeout == gateIdleTimeout && isDelayingCommits() }) {
 			_, err := connection.Exec(s.lifetime, `ROLLBACK; `+closeGateSQL)
 			for sqlstate.GetCode(err) == pgerrcode.LockNotAvailable {
 				_, _ = connection.Exec(s.lifetime, `ROLLBACK`) // The next statement fails as well.
@@ -78,10 +88,10 @@ func (s *Stager) cancelHolders(connection *pgx.Conn, tableOIDs []uint32) {
 }
 
 // waitUntilReplayIsSafe returns true when the gate should open for a moment, and
-// false when the job has ended or the session has failed.
-func (s *Stager) waitUntilReplayIsSafe(connection *pgx.Conn, jobID int64, tableOIDs []uint32) bool {
+// false when the job has ended, the session has failed, or needsShorterTimeout is true.
+func (s *Stager) waitUntilReplayIsSafe(connection *pgx.Conn, jobID int64, tableOIDs []uint32, needsShorterTimeout func() bool) bool {
 	ctx := s.lifetime
-	for clock.Sleep(ctx, gatePollInterval) == nil {
+	for clock.Sleep(ctx, gatePollInterval) == nil && !needsShorterTimeout() {
 		var waited *time.Duration
 		var hasHolder bool
 		var partialHolderAge *time.Duration

@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -35,7 +36,8 @@ func (j *job) startReplayGates(ctx context.Context) string {
 		if n.state.ReplayDelaySeconds > maxGateWait.Seconds() {
 			return ""
 		}
-		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listLockedOIDs())
+		isAsynchronous := slices.ContainsFunc(j.nodes, func(upstream *node) bool { return upstream.hasAsynchronousFollower(n) })
+		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listLockedOIDs(), !isAsynchronous)
 		if err != nil {
 			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
@@ -197,8 +198,13 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 			index: 1 + len(identity) + slices.Index(columns, name), class: table.Attributes[name].class, values: map[string]bool{},
 		}
 	}
+	if p.cursorNames != nil && p.isLivePart != nil {
+		omitLargeValues(selected, table, slices.Concat(identity, columns))
+	}
+	hasLargeRow := false
 	sql := fmt.Sprintf("SELECT %s, %s FROM %s WHERE %s LIMIT %d", strings.Join(selected, ", "), isSource, table.QualifiedName, condition, rowLimit+1)
 	failure := query(sql, func(values [][]byte) {
+		hasLargeRow = hasLargeRow || values[0] == nil
 		for index, text := range values[:len(tuple)] {
 			if tuple[index] = (changefeed.Value{Kind: changefeed.ValueText, Text: text}); text == nil {
 				tuple[index].Kind = changefeed.ValueNull
@@ -216,6 +222,8 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 	})
 	if failure != "" {
 		return nil, failure
+	} else if hasLargeRow {
+		return nil, fmt.Sprintf("it reads a value of over %d bytes", maxLockedProbeValueBytes)
 	} else if result.rowCount > rowLimit {
 		return nil, tooManyRows
 	}
@@ -226,6 +234,39 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 		}
 	}
 	return result, ""
+}
+
+// maxLockedProbeValueBytes takes PostgreSQL up to about 5 ms to print, during which it cannot be interrupted.
+const maxLockedProbeValueBytes = 256 << 10
+
+// omitLargeValues rewrites selected, which has tableoid and then columns of table, for a probe that runs
+// under a landing's row locks. A large value becomes NULL, and so does the tableoid of its row.
+func omitLargeValues(selected []string, table *tableDefinition, columns []string) {
+	conditions := []string{"false"}
+	for index, name := range columns {
+		isLarge := fmt.Sprintf("%s(%s) OPERATOR(pg_catalog.>) %d", getSizeFunction(table.Attributes[name]), selected[index+1], maxLockedProbeValueBytes)
+		conditions = append(conditions, isLarge)
+		selected[index+1] = "CASE WHEN " + isLarge + " THEN NULL ELSE " + selected[index+1] + " END"
+	}
+	selected[0] = "CASE WHEN " + strings.Join(conditions, " OR ") + " THEN NULL ELSE tableoid END"
+}
+
+// getSizeFunction returns the function that pgland.format_row_size has for column, which may be nil.
+func getSizeFunction(column *attribute) string {
+	switch {
+	case column == nil:
+	case slices.Contains([]uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.ByteaOID}, column.BaseTypeOID):
+		return "pg_catalog.octet_length"
+	case column.BaseTypeOID == pgtype.JSONOID:
+		return "pgland.get_json_size"
+	case column.BaseTypeOID == pgtype.JSONBOID:
+		return "pgland.get_jsonb_size"
+	case column.BaseTypeOID == pgtype.XMLOID:
+		return "pgland.get_xml_size"
+	case strings.HasSuffix(column.BaseTypeName, "[]"):
+		return "pgland.get_array_size"
+	}
+	return "pg_catalog.pg_column_size"
 }
 
 // valueCollector collects the distinct values of a column. values is nil after a failure.

@@ -2,6 +2,7 @@ package analyzer
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"strconv"
 	"strings"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -110,7 +110,10 @@ func (p *prober) tryQuery(sql string, visit func(rows pgx.Rows) bool) (failure s
 // readRows calls visit with the text values of each row. It returns why the query gave no complete result, or "".
 func (p *prober) readRows(sql string, visit func(values [][]byte)) (failure string) {
 	if p.cursorNames != nil {
-		return p.readSnapshotRows(sql, visit)
+		sql, failure = p.openSnapshotCursor(sql)
+		if failure != "" {
+			return failure
+		}
 	}
 	return p.tryQuery(sql, func(rows pgx.Rows) bool {
 		visit(rows.RawValues())
@@ -118,29 +121,23 @@ func (p *prober) readRows(sql string, visit func(values [][]byte)) (failure stri
 	})
 }
 
-func (p *prober) readSnapshotRows(sql string, visit func(values [][]byte)) (failure string) {
+// openSnapshotCursor returns a statement that fetches the rows that sql has in the snapshot of p.cursorNames.
+// The rollback to pgland_baseline closes the cursor.
+func (p *prober) openSnapshotCursor(sql string) (fetchSQL, failure string) {
 	names := *p.cursorNames
 	if len(names) == 0 {
-		return "too many probes have failed"
+		return "", "too many probes have failed"
 	}
+	rowsName := "pgland_" + strings.ToLower(rand.Text())
 	p.pendingStatements = append(p.pendingStatements, "SELECT "+formatSettings(map[string]string{
-		"pgland.query":          "SELECT pg_catalog.jsonb_agg(pg_catalog.textin(pg_catalog.record_out(probed.*))) FROM (" + sql + ") probed",
+		"pgland.query":          "SELECT pg_catalog.to_jsonb(pgland.open_cursor(" + syntax.QuoteLiteral(rowsName) + ", " + syntax.QuoteLiteral(sql) + "))",
 		"pgland.query_argument": "0",
 	}))
-	var records []string
-	failure = p.tryQuery("FETCH "+names[0], func(rows pgx.Rows) bool { return rows.Scan(&records) == nil })
+	failure = p.tryQuery("FETCH "+names[0], func(pgx.Rows) bool { return true })
 	if failure != "" {
 		*p.cursorNames = names[1:]
 	}
-	var values [][]byte
-	for _, record := range records {
-		values = values[:0]
-		for fields := pgtype.NewCompositeTextScanner(nil, []byte(record)); fields.Next(); {
-			values = append(values, fields.Bytes())
-		}
-		visit(values)
-	}
-	return failure
+	return "FETCH ALL FROM " + rowsName, failure
 }
 
 // readRowsInSession is readRows for a query that is evaluated under the session's own

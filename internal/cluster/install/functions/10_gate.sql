@@ -6,8 +6,10 @@
 -- change, and it never waits for a transaction that is merely open.
 --
 -- The lock is taken by a deferred trigger. Its event is queued on
--- pgland.gate_tickets, not on the customer's table, because a pending event
+-- pgland.ticket_view, not on the customer's table, because a pending event
 -- makes ALTER TABLE and TRUNCATE of its table fail in the same transaction.
+-- No command makes the trigger of a view fire under session_replication_role = replica,
+-- so such a session uses the table pgland.gate_tickets.
 --
 -- The functions that run in customers' transactions have no SET clause, which
 -- would cost time on every row, so they qualify every name and operator. They
@@ -78,6 +80,10 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.has_gate_trigger(target regclass) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = target AND tgname = 'pgland_pass_gate' AND tgenabled = 'A');
 
+-- The statement trigger of a view fires only if it has an INSTEAD OF trigger too. No command can disable either.
+CREATE OR REPLACE FUNCTION pgland.has_ticket_view_triggers() RETURNS boolean LANGUAGE sql STABLE
+RETURN (SELECT count(*) = 2 FROM pg_catalog.pg_trigger WHERE tgrelid = 'pgland.ticket_view'::regclass AND tgname IN ('pgland_pass_gate', 'pgland_skip_row'));
+
 -- Precedes and follows a customer's shared lock on the gate, and waits while a landing has closed the barrier (40_barrier.sql).
 -- pg_indexes_size locks its argument, and releases the lock before it returns. The result is 0.
 CREATE OR REPLACE FUNCTION pgland.pass_barrier() RETURNS bigint LANGUAGE sql
@@ -111,6 +117,11 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.gate_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
     CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.gate_tickets EXECUTE FUNCTION pgland.pass_gate();
   END IF;
+  IF NOT pgland.has_ticket_view_triggers() THEN
+    CREATE OR REPLACE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.ticket_view EXECUTE FUNCTION pgland.pass_gate();
+    -- The view has no row, so this one never fires.
+    CREATE OR REPLACE TRIGGER pgland_skip_row INSTEAD OF DELETE ON pgland.ticket_view FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+  END IF;
   -- A transaction that is open during an upgrade can still call the previous register_write, which uses this table.
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pgland.commit_tickets'::regclass AND tgname = 'pgland_pass_gate') THEN
     CREATE TRIGGER pgland_pass_gate AFTER DELETE ON pgland.commit_tickets EXECUTE FUNCTION pgland.pass_gate();
@@ -127,6 +138,10 @@ BEGIN
     -- Makes every session reload the trigger, and takes no lock that blocks one.
     REVOKE ALL ON pgland.gate_tickets, pgland.deferred_tickets, pgland.index_drop_tickets FROM PUBLIC;
   END IF;
+  UPDATE pg_trigger SET tgdeferrable = true, tginitdeferred = true WHERE tgrelid = 'pgland.ticket_view'::regclass AND tgname = 'pgland_pass_gate' AND NOT tginitdeferred;
+  IF FOUND THEN
+    REVOKE ALL ON pgland.ticket_view FROM PUBLIC;
+  END IF;
 END $$;
 
 -- The WHEN condition of each enrolled table's trigger. It returns true only in
@@ -137,7 +152,7 @@ BEGIN
     CASE WHEN pg_catalog.current_setting('pgland.has_ticket', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' THEN false
          ELSE pg_catalog.set_config('pgland.has_ticket', 'on', true) IS NOT NULL END)
   THEN
-    IF pgland.is_runner_when_planned() OR pgland.is_apply_worker_when_planned()
+    IF pgland.is_runner_when_planned() OR pg_catalog.current_setting('session_replication_role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'replica'
       OR pg_catalog.current_setting('search_path') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'pg_catalog, pg_temp'
     THEN
       IF pgland.is_runner() THEN
@@ -149,11 +164,13 @@ BEGIN
         IF pgland.pass_barrier() IS NULL THEN END IF; -- PERFORM would set FOUND.
         LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
         IF pgland.pass_barrier() IS NULL THEN END IF;
-      ELSE
+      ELSIF pg_catalog.current_setting('session_replication_role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'replica' THEN
         DELETE FROM ONLY pgland.gate_tickets WHERE false;
+      ELSE
+        DELETE FROM pgland.ticket_view WHERE false;
       END IF;
     ELSE
-      DELETE FROM ONLY pgland.gate_tickets WHERE false;
+      DELETE FROM pgland.ticket_view WHERE false;
     END IF;
   END IF;
   RETURN FOUND; -- Always false.

@@ -184,3 +184,11 @@ CREATE OR REPLACE FUNCTION pgland.evaluate_stored_query(OUT result jsonb) LANGUA
 BEGIN
   EXECUTE pg_catalog.current_setting('pgland.query') INTO STRICT result USING pg_catalog.current_setting('pgland.query_argument')::pg_catalog.jsonb;
 END $$;
+
+-- Opens a cursor with the caller's snapshot, and returns its name. Called by evaluate_stored_query, it
+-- gives a large result row by row, between which PostgreSQL can be interrupted.
+CREATE OR REPLACE FUNCTION pgland.open_cursor(cursor_name refcursor, query text) RETURNS refcursor LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  OPEN cursor_name NO SCROLL FOR EXECUTE query;
+  RETURN cursor_name;
+END $$;

@@ -34,6 +34,23 @@ BEGIN
     FROM pgland.executions, pg_attribute WHERE transaction_id = pg_current_xact_id() AND attrelid = leaf AND attnum > 0 AND NOT attisdropped);
 END $$;
 
+-- Returns an expression for the bytes of row_expression, a row of leaf, that the capture would print.
+CREATE OR REPLACE FUNCTION pgland.format_captured_size(leaf oid, row_expression text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN pgland.format_row_size(leaf, row_expression, (SELECT omitted_columns -> leaf::text FROM pgland.executions WHERE transaction_id = pg_current_xact_id()));
+END $$;
+
+-- A landing in place has the setting pgland.max_write_bytes. It limits the old and the new version of a locked row together.
+CREATE OR REPLACE FUNCTION pgland.limit_write_size(leaf oid, byte_count bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF byte_count > current_setting('pgland.max_write_bytes')::bigint THEN
+    PERFORM pgland.raise_violation(
+      format('the old and new version of a written row of %s now have %s bytes, and the limit is %s: pgland records them while it holds the row''s lock, '
+        'and could not release that in time for a customer', leaf::regclass, byte_count, current_setting('pgland.max_write_bytes')),
+      'Submit the proposal again, so that a rehearsal sees the large value, or exclude that row from the change.');
+  END IF;
+END $$;
+
 -- record_out calls no user-defined cast, which would run as this function's owner.
 -- 22_record_text.sql gives this function and capture_statement the settings that fix its text.
 CREATE OR REPLACE FUNCTION pgland.capture_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -42,6 +59,7 @@ SET plan_cache_mode = force_generic_plan SET auto_explain.log_min_duration = -1 
 DECLARE
   old_text pg_catalog.text;
   new_text pg_catalog.text;
+  byte_count bigint;
 BEGIN
   IF NOT pgland.is_runner() THEN
     RETURN NULL; -- Any owner can attach this function, and omit the trigger's condition.
@@ -57,7 +75,16 @@ BEGIN
     PERFORM pgland.raise_violation('a proposal cannot change its session authorization', 'Use RESET ROLE.');
   ELSIF TG_LEVEL COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'STATEMENT' THEN
     PERFORM pgland.raise_violation(pg_catalog.format('a proposal cannot truncate table %s', TG_RELID::pg_catalog.regclass), 'Use DELETE.');
-  ELSIF pg_catalog.current_setting('pgland.omits_columns', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' AND TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
+  ELSIF TG_OP OPERATOR(pg_catalog.<>) 'INSERT' AND pg_catalog.current_setting('pgland.max_write_bytes', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.<>) '' THEN
+    -- No compression method has a ratio above 256, and the limit is at least 4 MiB.
+    IF pg_catalog.pg_column_size(OLD) OPERATOR(pg_catalog.+) coalesce(pg_catalog.pg_column_size(NEW), 0) OPERATOR(pg_catalog.>) 16384 THEN
+      EXECUTE pg_catalog.format('SELECT %s OPERATOR(pg_catalog.+) %s FROM (SELECT $1, $2 OFFSET 0) captured (old_version, new_version)',
+        pgland.format_captured_size(TG_RELID, '(captured.old_version)'), pgland.format_captured_size(TG_RELID, '(captured.new_version)'))
+        INTO byte_count USING OLD, NEW;
+      PERFORM pgland.limit_write_size(TG_RELID, byte_count);
+    END IF;
+  END IF;
+  IF pg_catalog.current_setting('pgland.omits_columns', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'on' AND TG_OP OPERATOR(pg_catalog.<>) 'INSERT' THEN
     EXECUTE pgland.format_partial_record(TG_RELID) INTO old_text USING OLD;
     IF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' THEN
       EXECUTE pgland.format_partial_record(TG_RELID) INTO new_text USING NEW;
@@ -95,6 +122,7 @@ DECLARE
   is_old boolean;
   write_count bigint;
   next_number bigint;
+  max_byte_count bigint;
 BEGIN
   IF TG_NARGS OPERATOR(pg_catalog.>) 0 THEN
     EXECUTE pg_catalog.format('SELECT pg_catalog.count(*) FROM (SELECT FROM %s LIMIT $1) r', CASE WHEN is_insert THEN 'pgland_new_rows' ELSE 'pgland_old_rows' END)
@@ -119,6 +147,13 @@ BEGIN
         write_count);
       RETURN NULL;
     END IF;
+  END IF;
+  IF NOT is_insert AND pg_catalog.current_setting('pgland.max_write_bytes', true) COLLATE pg_catalog."C" OPERATOR(pg_catalog.<>) '' THEN
+    EXECUTE pg_catalog.format(
+      'SELECT (SELECT pg_catalog.max(%1$s) FROM pgland_old_rows r)' OPERATOR(pg_catalog.||)
+        CASE WHEN is_update THEN ' OPERATOR(pg_catalog.+) (SELECT pg_catalog.max(%1$s) FROM pgland_new_rows r)' ELSE '' END,
+      pgland.format_captured_size(TG_RELID, 'r')) INTO max_byte_count;
+    PERFORM pgland.limit_write_size(TG_RELID, max_byte_count);
   END IF;
   IF is_update THEN
     OPEN second_cursor NO SCROLL FOR SELECT pg_catalog.textin(pg_catalog.record_out(r.*)) FROM pgland_new_rows r;

@@ -13,7 +13,7 @@ CREATE OR REPLACE FUNCTION pgland.get_schema_version() RETURNS bigint
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF (SELECT count(*) FROM pg_event_trigger WHERE evtfoid = 'pgland.handle_ddl_event'::regproc AND evtenabled = 'A') < 3
-    OR NOT (pgland.has_gate_trigger('pgland.gate_tickets') AND pgland.has_gate_trigger('pgland.deferred_tickets'))
+    OR NOT (pgland.has_gate_trigger('pgland.gate_tickets') AND pgland.has_gate_trigger('pgland.deferred_tickets') AND pgland.has_ticket_view_triggers())
   THEN
     RAISE 'a trigger that detects schema changes or fences commits is disabled or missing: run `pgland doctor`' USING ERRCODE = 'PL002';
   END IF;

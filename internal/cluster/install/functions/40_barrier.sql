@@ -58,7 +58,7 @@ BEGIN
     FROM locks
     WHERE virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE transactionid = ANY (prepared_ids) AND granted)
       AND locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND mode NOT IN ('AccessShareLock', 'RowShareLock') AND relation <> ALL ('{pgland.gate_tickets, pgland.deferred_tickets}'::regclass[]));
+      AND mode NOT IN ('AccessShareLock', 'RowShareLock') AND relation <> ALL ('{pgland.ticket_view, pgland.gate_tickets, pgland.deferred_tickets}'::regclass[]));
 END $$;
 
 -- Returns the virtual IDs of the transactions that have requested a lock for writing, among candidate_ids unless that

@@ -85,3 +85,19 @@ BEGIN
     RAISE 'the gate was not armed for every open transaction' USING ERRCODE = 'lock_not_available';
   END IF;
 END $$;
+
+-- COMMIT writes the transaction's notifications while it holds every lock, and handles no signal meanwhile. No function lists
+-- them. They are in the memory contexts of the transaction and its subtransactions, and have a hash table if there are 16 or more.
+CREATE OR REPLACE FUNCTION pgland.limit_notifications(secret text, max_bytes integer) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  byte_count bigint;
+BEGIN
+  PERFORM pgland.require_secret(secret);
+  SELECT sum(used_bytes) INTO byte_count FROM pg_get_backend_memory_contexts()
+    WHERE name IN ('TopTransactionContext', 'CurTransactionContext', 'Pending Notifies') HAVING bool_or(name = 'Pending Notifies');
+  IF byte_count > max_bytes THEN
+    RAISE 'the notifications of the change take % bytes of memory, and the limit is %: PostgreSQL writes them during the commit, and customers would wait for that',
+      byte_count, max_bytes USING ERRCODE = 'PL002', HINT = 'Divide the change into several proposals or a series, or give pg_notify a shorter payload, such as the key.';
+  END IF;
+END $$;

@@ -170,9 +170,7 @@ RETURN pg_catalog.format($body$
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       PERFORM pgland_shadow.record_mirror_failure(%1$s, pg_catalog.concat('a write met the error SQLSTATE ', SQLSTATE));
     END;
-  END IF;$body$, job, target, key_list, is_same_key, (
-    SELECT concat('0::pg_catalog.int8', string_agg(format(' OPERATOR(pg_catalog.+) coalesce(pg_catalog.pg_column_size(NEW.%I), 0)', attname), ''))
-    FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attlen = -1 AND NOT attisdropped AND attgenerated <> 'v'));
+  END IF;$body$, job, target, key_list, is_same_key, pgland.format_row_size(target, 'NEW', NULL));
 
 -- Replaces nextval in the mirror, where that would change what currval and lastval
 -- return to the customer. Whoever locks a number while it is the next one takes it.

@@ -64,7 +64,7 @@ REVOKE INSERT, UPDATE ON pgland.executions, pgland.captured_rows, pgland.pending
 DO $$
 DECLARE
   service_functions constant text := 'pgland.check_history, pgland.derive_secret, pgland.expire_declarations, pgland.get_custom_settings, pgland.read_process_status,
-    pgland.republish_requested_table, pgland.reserve_keys, pgland.terminate_realtime_runners,
+    pgland.republish_requested_table, pgland.reserve_keys, pgland.count_remaining_values, pgland.terminate_realtime_runners,
     pgland.arm_gate, pgland.disarm_gate, pgland.log_restart_point, pgland.unseal_key, pgland.update_dump_members,
     pgland_shadow.abandon_job, pgland_shadow.add_hot_rows, pgland_shadow.adopt_job, pgland_shadow.attach_job, pgland_shadow.change_placeholders,
     pgland_shadow.analyze_swapped_table, pgland_shadow.create_rewrite_queue, pgland_shadow.set_polled_tables,

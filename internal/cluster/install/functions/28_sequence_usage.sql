@@ -1,0 +1,22 @@
+-- Counts the remaining values of the sequences that have one of names, which are those of footprint.SessionUse, or that
+-- fill a column of table_oids. It omits those that cycle. See internal/engine/landing/sequence_budget.go.
+CREATE OR REPLACE FUNCTION pgland.count_remaining_values(names text[], table_oids oid[]) RETURNS TABLE (sequence_name text, remaining_count numeric)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  RETURN QUERY
+    WITH columns AS (
+      SELECT refobjid AS sequence_oid
+      FROM pg_attrdef d JOIN pg_depend ON classid = d.tableoid AND objid = d.oid AND refclassid = 'pg_class'::regclass WHERE adrelid = ANY (table_oids)
+      UNION ALL
+      SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = ANY (table_oids) AND deptype = 'i'),
+    selected AS MATERIALIZED (
+      SELECT s AS definition, s.* FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid
+      WHERE relpersistence <> 't' AND NOT seqcycle
+        AND (lower(btrim(split_part(relname, '.', -1), '" ')) = ANY (names) OR seqrelid IN (SELECT sequence_oid FROM columns)))
+    SELECT seqrelid::regclass::text, floor((CASE WHEN seqincrement < 0 THEN seqmin ELSE least(seqmax, (
+        SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
+        FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid)) END - pgland.get_sequence_position(definition)) / seqincrement)
+    FROM selected;
+END $$;

@@ -1,0 +1,96 @@
+package landing_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/model"
+)
+
+func TestRowThatHasGrownSinceTheRehearsalIsNotPrinted(t *testing.T) {
+	f := newFixture(t, `CREATE DOMAIN document AS jsonb;
+		CREATE TABLE reports (id int PRIMARY KEY, revision int NOT NULL DEFAULT 0, body varchar, details document, tags text[], source json);
+		INSERT INTO reports (id) SELECT generate_series(1, 3000)`)
+	const largeText = `repeat('x', 5000000)`
+	for _, assignment := range []string{`body = ` + largeText, `details = to_jsonb(` + largeText + `)`, `tags = ARRAY[` + largeText + `]`, `source = to_json(` + largeText + `)`} {
+		for _, source := range []string{
+			`UPDATE reports SET revision = revision + 1 WHERE id = 1`,
+			`UPDATE reports SET revision = revision + 1`,
+			`DO $$ BEGIN UPDATE reports SET revision = revision + 1 WHERE id = 1; EXCEPTION WHEN OTHERS THEN END $$`,
+		} {
+			request := f.prepare(source)
+			f.write(`UPDATE reports SET ` + assignment + ` WHERE id = 1`)
+			f.requireRefused(request, model.ReasonUnsupported)
+			f.write(`UPDATE reports SET body = NULL, details = NULL, tags = NULL, source = NULL WHERE id = 1`)
+		}
+	}
+	const source = `UPDATE reports SET revision = revision + 1 WHERE id = 1`
+	request := f.prepare(source)
+	f.write(`UPDATE reports SET body = ` + largeText + ` WHERE id = 1`)
+	assert.Contains(t, f.requireRefused(request, model.ReasonUnsupported).Message, "public.reports")
+	f.requireLanded(f.prepare(source))
+
+	// This value is over twice as large as its text.
+	f.write(`UPDATE reports SET details = (SELECT jsonb_agg(n % 10) FROM generate_series(1, 250000) n) WHERE id = 2`)
+	f.requireLanded(f.prepare(`UPDATE reports SET revision = revision + 1 WHERE id = 2`))
+}
+
+func TestCommitWritesNoLargeQueueOfNotifications(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE messages (id int PRIMARY KEY); CREATE TABLE formats (payload_bytes int); INSERT INTO formats VALUES (10);
+		CREATE FUNCTION announce_message() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  PERFORM pg_notify('messages', NEW.id || repeat('x', payload_bytes)) FROM formats; RETURN NULL; END $$;
+		CREATE TRIGGER announce AFTER INSERT ON messages FOR EACH ROW EXECUTE FUNCTION announce_message();`)
+	const source = `INSERT INTO messages SELECT generate_series(1, 4000)`
+	for _, slowIndexes := range [][]int{nil, {0}} {
+		request := f.prepare(source, slowIndexes...)
+		f.write(`UPDATE formats SET payload_bytes = 7000`)
+		assert.Contains(t, f.requireRefused(request, model.ReasonUnsupported).Message, "notifications")
+		f.write(`UPDATE formats SET payload_bytes = 10`)
+		f.requireLanded(f.prepare(source, slowIndexes...))
+		f.write(`DELETE FROM messages`)
+	}
+}
+
+func TestFailedAttemptsDoNotExhaustASequence(t *testing.T) {
+	const insertSQL = `INSERT INTO invoices (account_id) SELECT generate_series(1, 200)`
+	// Each attempt draws 200 numbers, and then times out on a lock that the analysis cannot take first.
+	const waitSQL = `; SELECT pause()`
+	for name, test := range map[string]struct {
+		source      string
+		slowIndexes []int
+		hasRange    bool
+	}{
+		"in the fence": {insertSQL + waitSQL, nil, false},
+		"dynamic SQL":  {`DO $$ BEGIN EXECUTE (SELECT statement FROM scripts); END $$` + waitSQL, nil, false},
+		"with a range": {insertSQL + waitSQL, []int{0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pauseSQL+fmt.Sprintf(`CREATE TABLE scripts AS SELECT '%s' AS statement;
+				CREATE TABLE invoices (number int GENERATED ALWAYS AS IDENTITY (MAXVALUE 2000) PRIMARY KEY, account_id int)`, insertSQL))
+			request := f.prepare(test.source, test.slowIndexes...)
+			f.write(`SELECT setval('invoices_number_seq', 1200), pg_advisory_lock(1)`)
+			current := f.lander.NewLanding(request)
+			_, err := current.Attempt(t.Context())
+			for range 2 {
+				if !test.hasRange && assert.ErrorAs(t, err, new(*landing.ContentionError)) {
+					_, err = current.Attempt(t.Context())
+					assert.Contains(t, requireRefusal(t, err, model.ReasonContention).Message, "invoices_number_seq")
+					break
+				}
+				_, err = current.Attempt(t.Context())
+				require.ErrorAs(t, err, new(*landing.ContentionError))
+			}
+			assert.Equal(t, "1400", f.queryText(`pg_sequence_last_value('invoices_number_seq')`))
+			if test.hasRange {
+				f.write(`SELECT pg_advisory_unlock(1)`)
+				_, err = f.attemptUntilVerdict(current)
+				require.NoError(t, err)
+				assert.Equal(t, "true", f.queryText(`SELECT count(*) = 200 AND max(number) <= pg_sequence_last_value('invoices_number_seq') FROM invoices`))
+			}
+		})
+	}
+}
