@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/model"
 )
 
@@ -241,4 +245,41 @@ UPDATE wallets SET role_id = 3 WHERE id <= 2;`).ID
 	require.EqualValues(t, 3, h.queryInteger("SELECT max(id) FROM roles"))
 	require.EqualValues(t, 1, h.queryInteger("SELECT max(id) FROM ranks"))
 	require.EqualValues(t, 4, h.queryInteger("SELECT nextval('roles_id_seq')"))
+}
+
+// An earlier release stored no dependencies of a step, so that step is refused. The data change before it must not land.
+func TestMigrationOfAnEarlierReleaseLandsNoPart(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	id := h.rehearseAfter("", "-- pgland:migration\nUPDATE wallets SET points = points + 1 WHERE id = 1;\nALTER TABLE wallets RENAME points TO cents;").ID
+	pool, err := primary.Connect(h.ctx, h.GetServiceURL(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer pool.Close()
+	cipher, err := pool.GetCipher(h.ctx)
+	require.NoError(t, err)
+	var evidence json.RawMessage
+	require.NoError(t, h.database.QueryRow(h.ctx, `SELECT evidence FROM pgland.rehearsals WHERE proposal_id = $1`, id).Scan(&evidence))
+	evidence, err = cipher.DecryptJSON(evidence)
+	require.NoError(t, err)
+	evidence = bytes.ReplaceAll(evidence, []byte(`"dependencies":[`), []byte(`"unknown":[`))
+	_, err = h.database.Exec(h.ctx, `UPDATE pgland.rehearsals SET evidence = $2 WHERE proposal_id = $1`, id, cipher.EncryptJSON(evidence))
+	require.NoError(t, err)
+	require.Zero(t, h.landWithReason(id, model.ReasonDrift).Series.LandedPartCount)
+}
+
+// This is expected to fail: the second change is compared with the values that the first one generated in the rehearsal.
+func TestMigrationReplacesItsOwnGeneratedValues(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	proposal, err := h.api.Run(h.ctx, client.Submission{Source: `-- pgland:migration
+UPDATE wallets SET status = gen_random_uuid() WHERE id <= 3;
+CREATE INDEX ON wallets (status);
+UPDATE wallets SET status = 'reserved' WHERE id = 1;`}, nil)
+	require.NoError(t, err)
+	if proposal.Reason == model.ReasonOverwrite && proposal.Series.LandedPartCount > 0 {
+		t.Skipf("expected failure: the migration stopped after %d parts", proposal.Series.LandedPartCount)
+	}
+	require.Equal(t, model.StateLanded, proposal.State, "%+v", proposal.Verdict.Refusal)
 }

@@ -52,6 +52,11 @@ func (j *migrationJob) run(ctx context.Context) error {
 		switch {
 		case landed.Number == len(j.parts):
 			return j.finishSeries(ctx)
+		case len(current) == 0 && slices.ContainsFunc(j.parts[landed.Number:], lacksDependencies):
+			return &model.Refusal{
+				Reason: model.ReasonDrift, Message: "an earlier release of pgland rehearsed the migration, and did not record the objects of its steps",
+				Hint: "Submit the file again, without the statements of any part that has landed.",
+			}
 		case len(current) == 0:
 			err = j.addNextPart(ctx, landed, stored.Report.MigrationParts[landed.Number])
 		case current[0].Verdict == model.StateRefused:
@@ -68,6 +73,9 @@ func (j *migrationJob) run(ctx context.Context) error {
 		}
 	}
 }
+
+// lacksDependencies reports whether step, which is nil for a data change, is certain to be refused.
+func lacksDependencies(step *schemastep.Step) bool { return step != nil && len(step.Dependencies) == 0 }
 
 func (j *migrationJob) addNextPart(ctx context.Context, landed store.Part, described model.MigrationPart) error {
 	timeout := j.Config.RehearsedTimeout.Duration()

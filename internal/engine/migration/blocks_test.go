@@ -341,3 +341,8 @@ func TestUniqueIndexWithAWeakerPredicateIsRefused(t *testing.T) {
 	}
 	require.NoError(t, f.rehearseMigration(`CREATE UNIQUE INDEX ON events (id) WHERE amount < 0`))
 }
+
+func TestSkippedDropPrecedesTheConstraintWithItsName(t *testing.T) {
+	newFixture(t).landMigration(`BEGIN; ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CONSTRAINT known_kind CHECK (kind <> '');
+		ALTER TABLE accounts DROP CONSTRAINT IF EXISTS capped, ADD CONSTRAINT capped CHECK (balance < 1000); COMMIT`)
+}

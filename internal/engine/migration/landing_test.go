@@ -38,6 +38,7 @@ func TestRehearsalRefusesAStatementWithItsLine(t *testing.T) {
 		`ALTER TABLE accounts ALTER balance TYPE bigint`:                "would rewrite the table public.accounts",
 		`ALTER TABLE accounts ALTER kind TYPE text`:                     "while it verifies a constraint",
 		`DROP TABLE IF EXISTS events`:                                   "would remove public.events",
+		`REVOKE USAGE ON TYPE positive FROM PUBLIC`:                     "privileges on public.positive",
 		`GRANT SELECT ON accounts TO PUBLIC`:                            "privileges on public.accounts",
 		`GRANT SELECT (balance) ON accounts TO PUBLIC`:                  "privileges on balance of public.accounts",
 		`ALTER TABLE foreign_owned ADD note text`:                       "must be owner",

@@ -62,6 +62,9 @@ func (d *Division) compareParts(ctx context.Context, rehearsed *rehearsal.Rehear
 		err = d.verifyRowDependencies(ctx, replay.Transaction)
 	}
 	if err == nil {
+		err = d.verifyIndexConflicts(ctx, rehearsed.Program, replay)
+	}
+	if err == nil {
 		err = replay.Rewind(ctx)
 	}
 	if err == nil {

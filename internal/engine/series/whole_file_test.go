@@ -95,3 +95,31 @@ func TestRehearsalFindsASelfReferenceAcrossAPartBound(t *testing.T) {
 		}
 	}
 }
+
+// The rows 1000 and 1001 are in one compared range, and 1001 is written first.
+func TestRehearsalFindsAnIndexConflictAcrossAPartBound(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE seats (id int PRIMARY KEY, owner_id int, is_active boolean, name text, period int4range, EXCLUDE USING gist (period WITH &&) DEFERRABLE);
+		CREATE UNIQUE INDEX ON seats (owner_id) WHERE is_active; CREATE UNIQUE INDEX ON seats (lower(name));
+		CREATE TABLE tickets (seat_id int PRIMARY KEY, code int UNIQUE DEFERRABLE);
+		INSERT INTO seats SELECT n, CASE n WHEN 1000 THEN 1001 ELSE n END, n <> 1000, 'N' || n, int4range(10 * n, 10 * n + 5) FROM generate_series(1, 1200) n;
+		INSERT INTO tickets SELECT n, CASE n WHEN 1000 THEN 1999 ELSE 2 * n - 2 END FROM generate_series(1, 1200) n`)
+	for sql, isRefused := range map[string]bool{
+		`UPDATE seats SET is_active = false WHERE id <> 1000; UPDATE seats SET is_active = true WHERE id = 1000`: true,
+		`UPDATE seats SET is_active = false`: false,
+		`UPDATE seats SET name = 'x' || id WHERE id <> 1000; UPDATE seats SET name = 'n1001' WHERE id = 1000`: true,
+		`UPDATE seats SET name = 'x' || id WHERE id <> 1001; UPDATE seats SET name = 'n1000' WHERE id = 1001`: false,
+		`UPDATE seats SET period = int4range(10 * id + 2, 10 * id + CASE id WHEN 1000 THEN 12 ELSE 5 END)`:    true,
+		`UPDATE seats SET period = int4range(10 * id + 2, 10 * id + 7)`:                                       false,
+		`UPDATE tickets SET code = code + 1 FROM seats WHERE seat_id = seats.id`:                              true,
+		`UPDATE tickets SET code = code - 1 FROM seats WHERE seat_id = seats.id`:                              false,
+	} {
+		err := rehearseSource(t, database, "-- pgland:batch seats\n"+sql)
+		if isRefused {
+			assert.ErrorContains(t, err, "a later part", sql)
+		} else {
+			assert.NoError(t, err, sql)
+		}
+	}
+}

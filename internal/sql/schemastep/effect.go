@@ -187,8 +187,12 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 	for _, command := range commands {
 		switch command.Subtype {
 		case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull:
-			result.kind = max(result.kind, effectAdjustment)
 			object, isExisting := find(p.Before, command.Name, command.Subtype == pg.AlterTableType_AT_DropNotNull)
+			// IF EXISTS has skipped it. It must not move behind the step that adds a constraint with that name.
+			if earlier, _ := find(p.GroupStart, command.Name, false); command.MissingOk && object.Kind == "" && earlier.Kind == "" {
+				continue
+			}
+			result.kind = max(result.kind, effectAdjustment)
 			if isExisting && (object.isRule() || object.Kind == kindNotNull) {
 				result.kind = max(result.kind, effectRemoval)
 				result.removesRule = true
