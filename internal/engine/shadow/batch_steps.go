@@ -45,12 +45,12 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 }
 
 // mayFailByTime is true if failure, which may be nil, can be due to a row that is newer than the staged time:
-// code has raised it, or it is the violation of a CHECK constraint on a date or a time.
+// code has raised it, a range's bounds are inverted, or it is the violation of a CHECK constraint on a date or a time.
 func (p *plan) mayFailByTime(failure *pgconn.PgError) bool {
 	if !p.UsesTime || failure == nil {
 		return false
 	}
-	return pgerrcode.IsPLpgSQLError(failure.Code) || slices.ContainsFunc(p.tables, func(t *table) bool {
+	return pgerrcode.IsPLpgSQLError(failure.Code) || failure.Code == pgerrcode.DataException || slices.ContainsFunc(p.tables, func(t *table) bool {
 		return slices.ContainsFunc(t.facts.Constraints, func(constraint constraintFacts) bool {
 			return constraint.Name == failure.ConstraintName && constraint.ReadsTime
 		})

@@ -36,6 +36,34 @@ func TestHandlerDoesNotCatchTheErrorOfTheGuard(t *testing.T) {
 	}
 }
 
+func TestSessionEndsIfAHandlerCouldCatchEveryErrorOfTheGuard(t *testing.T) {
+	t.Parallel()
+	const pythonSource = "try:\n  return plpy.execute('SELECT get_points() AS points')[0]['points']\nexcept Exception:\n  return -1"
+	const perlSource = `my $rows = eval { spi_exec_query('SELECT get_points() AS points') }; return $rows ? $rows->{rows}[0]{points} : -1;`
+	for name, test := range map[string]struct{ language, source, expectedCode string }{
+		"both conditions":   {"plpgsql", `BEGIN RETURN get_points(); EXCEPTION WHEN OTHERS OR query_canceled THEN RETURN -1; END`, pgerrcode.AdminShutdown},
+		"two functions":     {"plpgsql", `BEGIN RETURN catch_others(); EXCEPTION WHEN SQLSTATE '57014' THEN RETURN -1; END`, pgerrcode.AdminShutdown},
+		"only cancellation": {"plpgsql", `BEGIN RETURN get_points(); EXCEPTION WHEN query_canceled THEN RETURN -1; END`, pgerrcode.SerializationFailure},
+		"nested block": {
+			"plpgsql", `BEGIN DO 'BEGIN PERFORM get_points(); EXCEPTION WHEN OTHERS OR query_canceled THEN NULL; END'; RETURN -1; END`, pgerrcode.AdminShutdown,
+		},
+		"Python":                   {"plpython3u", pythonSource, pgerrcode.AdminShutdown},
+		"Python without a handler": {"plpython3u", "return plpy.execute('SELECT get_points() AS points')[0]['points']", pgerrcode.SerializationFailure},
+		"Perl":                     {"plperl", perlSource, pgerrcode.AdminShutdown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE FUNCTION get_points() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (`+readPointsSQL+`); END';
+				CREATE FUNCTION catch_others() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN get_points(); EXCEPTION WHEN OTHERS THEN RETURN -2; END';`)
+			if f.queryText(`SELECT count(*) FROM pg_available_extensions WHERE name = '`+test.language+`'`) == "0" {
+				t.Skip("this PostgreSQL lacks " + test.language)
+			}
+			f.Exec(t, `CREATE EXTENSION IF NOT EXISTS `+test.language+`; CREATE FUNCTION "Read points"() RETURNS bigint LANGUAGE `+test.language+` AS $source$`+test.source+`$source$`)
+			_, err := f.landAndStop(addPoint).Exec(t.Context(), `SELECT "Read points"()`)
+			assert.Equal(t, test.expectedCode, sqlstate.GetCode(err), err)
+		})
+	}
+}
+
 // Each cursor has a snapshot from before the swap. A loop's query takes a new one, but a function in that query keeps the loop's.
 func TestQueryOfACompiledFunctionInALoopKeepsItsSnapshot(t *testing.T) {
 	f := newFixture(t, `

@@ -30,6 +30,8 @@ type tableFacts struct {
 	CanInsert        bool                    `json:"can_insert"`
 	IsPublished      bool                    `json:"is_published"`
 	Restriction      string                  `json:"restriction"`
+	// UnstableKeyType names a type in the key whose text can mean another value under other settings, or after a rename.
+	UnstableKeyType string `json:"unstable_key_type"`
 }
 
 type leafFacts struct {
@@ -102,6 +104,9 @@ func (t *table) requireKey() error {
 	if t.getKeyIndex() == nil || slices.ContainsFunc(t.Key, func(column string) bool { return t.facts.Columns[column].Generation != "" }) {
 		return unsupported.New("Add a plain primary key.", "the key of %s is generated, or has its own operator class or collation", t.QualifiedName)
 	}
+	if t.facts.UnstableKeyType != "" {
+		return unsupported.New("Add a primary key of another type.", "the key of %s has the type %s, whose text depends on settings or names", t.QualifiedName, t.facts.UnstableKeyType)
+	}
 	return nil
 }
 
@@ -165,6 +170,7 @@ func (p *planner) completeTable(ctx context.Context, t *table) (err error) {
 	if err != nil {
 		return err
 	}
+	p.addTimeOrderGuards(t)
 	return p.inspectConstraints(ctx, t)
 }
 

@@ -107,6 +107,15 @@ SELECT json_build_object(
     FROM pg_trigger t JOIN tree ON tree.oid = tgrelid JOIN pg_proc p ON p.oid = tgfoid
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace)),
   'partition_columns', ARRAY(SELECT DISTINCT attname FROM columns JOIN pg_partitioned_table ON partrelid = attrelid AND attnum = ANY (partattrs)),
+  'unstable_key_type', (
+    WITH RECURSIVE types (oid) AS (
+      SELECT atttypid FROM columns WHERE attrelid = $1::oid AND attname = ANY ($2::text[]::name[])
+      UNION
+      SELECT part FROM types JOIN pg_type t USING (oid), unnest(ARRAY[typbasetype, typelem] || ARRAY(
+        SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part)
+    SELECT min(typname::text) FROM types JOIN pg_type USING (oid) WHERE typnamespace = 'pg_catalog'::regnamespace
+      AND (typname = 'money' OR starts_with(typname, 'reg') OR typname = 'interval' AND current_setting('IntervalStyle') = 'sql_standard')),
   'is_published', pgland_shadow.is_published($1::oid::regclass),
   'can_insert', has_table_privilege($1::oid, 'INSERT'),
   'restriction', coalesce(

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype/zeronull"
+
+	"github.com/pgland/pgland/internal/base/clock"
 )
 
 // readHoldEnd returns the end of the hold during which the landing has started, or the zero time, and the database's time.
@@ -46,4 +48,26 @@ func (j *job) findHoldDelay(ctx context.Context) (cause string, err error) {
 		return "", err
 	}
 	return "keeping the copy current", nil
+}
+
+// waitForStagedTime follows the planning. If the change reads the clock, no reading may precede its now(), so it waits for the end of the hold.
+func (j *job) waitForStagedTime(ctx context.Context) error {
+	for isReported := false; j.ReadsClock; isReported = true {
+		holdEnd, now, err := j.readHoldEnd(ctx)
+		switch {
+		case err != nil || !now.Before(j.now):
+			return err
+		case holdEnd.IsZero() && !isReported:
+			return nil // The clock was set back.
+		case !holdEnd.Equal(j.now):
+			return &restartError{cause: "the landing's time has changed"}
+		case !isReported:
+			j.reportProgress("waiting for the landing's time, because the change reads the clock")
+		}
+		err = clock.Sleep(ctx, lockRetryDelay)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -28,6 +28,9 @@ func (j *job) buildPlan(ctx context.Context, session *execution.Session) error {
 		}
 		j.dependencies.ObjectOIDs = addDistinct(j.dependencies.ObjectOIDs, j.listObjectOIDs()...)
 	}
+	if err := j.waitForStagedTime(ctx); err != nil {
+		return err
+	}
 	if !evidence.Shadow.IsCompared || j.expected.isOutdated {
 		j.startComparison()
 	}

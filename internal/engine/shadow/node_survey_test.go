@@ -12,7 +12,7 @@ import (
 func TestPrimaryThatDoesNotAnswerDelaysTheSwap(t *testing.T) {
 	t.Parallel()
 	nodes := nodeList{{nodeSession: nodeSession{config: pgtest.NewDatabase(t).Connect(t).Config()}}}
-	blocker, err := nodes.findBlocker(t.Context())
+	blocker, err := nodes.findBlocker(t.Context(), nil)
 	require.NoError(t, err)
 	require.Contains(t, blocker, "the primary")
 }

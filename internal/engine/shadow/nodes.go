@@ -120,7 +120,7 @@ func (l nodeList) surveyNodes(ctx context.Context) {
 
 // findBlocker surveys the nodes. It describes one that has not answered or has an exported snapshot or a dump, and
 // returns a *model.Refusal if a logical replication slot on any node would miss the swap.
-func (l nodeList) findBlocker(ctx context.Context) (string, error) {
+func (l nodeList) findBlocker(ctx context.Context, control *pgx.Conn) (string, error) {
 	l.surveyNodes(ctx)
 	primaryIndex := slices.IndexFunc(l, func(n *node) bool { return n.state != nil && !n.state.IsStandby })
 	if primaryIndex < 0 {
@@ -150,6 +150,10 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 			upstreams = append(upstreams, n.state.Upstream)
 		}
 	}
+	missingStandby, err := findMissingStandby(ctx, control, followers, len(identities))
+	if err != nil {
+		return "", err
+	}
 	silentIndex := slices.IndexFunc(l, func(n *node) bool { return n.state == nil })
 	clusterSize := l[primaryIndex].state.ClusterSize
 	switch {
@@ -163,7 +167,7 @@ func (l nodeList) findBlocker(ctx context.Context) (string, error) {
 		return fmt.Sprintf("the node %s is in pgland's connection string but does not answer, and a logical replication slot on it would miss the change",
 			l[silentIndex].getAddress()), nil
 	}
-	return "", nil
+	return missingStandby, nil
 }
 
 // describeSilentFollower takes the connection strings of fewer standbys than there are followers.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/duration"
 	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -261,6 +262,34 @@ func TestListedNodeBeyondTheClusterSizeDelaysTheSwap(t *testing.T) {
 	}
 	refusal, _ := f.requireRefused(current, model.ReasonUnsupported)
 	assert.Contains(t, refusal.Message, "slot decoding")
+}
+
+// The standby has no physical slot, and is in neither the connection string nor the cluster's size.
+func TestStoppedStandbyThatWasSeenDelaysTheSwap(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 2)
+	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
+	unlisted := cluster.Standbys[1]
+	cluster.Nodes = cluster.Nodes[:2]
+	database.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
+	f := startLeader(t, database, cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	f.waitUntil(`SELECT count(*) = 2 FROM pgland_shadow.seen_standbys`)
+	unlisted.Stop(t)
+	f.waitUntil(`SELECT count(*) = 1 FROM pg_stat_replication`)
+	f.Exec(t, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active`)
+	f.stop()
+
+	f = startLeader(t, database, cluster.GetRoleURL(install.ServiceRole, installtest.Password))
+	hasWaited := false
+	f.afterProgress = func(progress string) {
+		_, remedy, hasRemedy := strings.Cut(progress, "an administrator can run `")
+		if hasRemedy {
+			hasWaited = true
+			f.Exec(t, strings.TrimSuffix(remedy, "`)"))
+		}
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	assert.True(t, hasWaited)
 }
 
 func TestSessionOnADelayedStandbyDoesNotPreventASwapOfTwoTables(t *testing.T) {

@@ -51,6 +51,8 @@ type plan struct {
 	resolvesConflicts bool
 	// rangedSequenceOIDs are the sequences to which rule 1 of lock_order.go applies.
 	rangedSequenceOIDs []uint32
+	// hasFormattingEffect is true if a staged effect query can truncate the text of a number.
+	hasFormattingEffect bool
 
 	fenced []execution.Step
 	// fencedSQL has the SQL of the fenced steps that read the transaction's time.

@@ -102,6 +102,21 @@ func TestSubscriberEqualsTheTableAfterACrashDuringTheRewrite(t *testing.T) {
 	f.requireEqualSubscriber(subscriber)
 }
 
+func TestPartitionStaysInItsPublicationUntilItsRewriteHasEnded(t *testing.T) {
+	f, _, subscriber := startPublisher(t)
+	startCleanup, _ := f.landWithoutCleanup(publishedChange)
+	session := pgtest.Connect(t, f.AppURL)
+	const detachSQL = `ALTER TABLE visits DETACH PARTITION visits_2`
+	for _, sql := range []string{detachSQL, detachSQL + ` CONCURRENTLY`, `DROP TABLE visits_2`} {
+		_, err := session.Exec(t.Context(), sql)
+		require.ErrorContains(t, err, "cannot remove a partition of public.visits yet", sql)
+	}
+	pgtest.Execute(t, session, `ALTER TABLE visits ADD note text; CREATE TABLE unrelated (); DROP TABLE unrelated`)
+	startCleanup().waitForCleanup()
+	f.requireEqualSubscriber(subscriber)
+	pgtest.Execute(t, session, detachSQL+` CONCURRENTLY`)
+}
+
 func TestNextSwapWaitsForTheRewriteOfAPublishedTable(t *testing.T) {
 	f := newFixture(t, publishedSchemaSQL)
 	f.declareGradualUpdates()

@@ -85,6 +85,7 @@ func (p *planner) placeSet(ctx context.Context, sql string, isCheck bool) ([]*pl
 	if err != nil {
 		return nil, err
 	}
+	p.hasFormattingEffect = p.hasFormattingEffect || (p.step.Kind == execution.StepEffect && analyzed.traits.LimitsWidth)
 	var placements []*placement
 	for _, part := range analyzed.SplitSet() {
 		placed, err := p.place(ctx, &analyzedSQL{Division: part, traits: analyzed.traits})

@@ -22,6 +22,7 @@ func TestRewriteReachesEveryRowAfterASchemaChange(t *testing.T) {
 		return `CREATE SCHEMA billing; CREATE TABLE billing.items (id ` + typeName + `, number int, value int, PRIMARY KEY (id, number));
 			INSERT INTO billing.items SELECT ` + value + `, i, i FROM generate_series(1, 300) i;`
 	}
+	const manyPagesSQL = `ALTER TABLE billing.items SET (fillfactor = 10); INSERT INTO billing.items SELECT i, i FROM generate_series(301, 5000) i;`
 	const changeOwnerSQL = `ALTER TABLE billing.items OWNER TO pg_checkpoint;`
 	for name, test := range map[string]struct {
 		scenario
@@ -37,8 +38,12 @@ func TestRewriteReachesEveryRowAfterASchemaChange(t *testing.T) {
 		},
 		"detached partition": {scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items DETACH PARTITION billing.high`}, "high"},
 		"dropped parent":     {scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items DETACH PARTITION billing.high; DROP TABLE billing.items`}, "high"},
-		"array bounds":       {scenario{schema: keySQL("int[]", `'[0:1]={7,8}'`)}, "items"},
-		"JSON null":          {scenario{schema: keySQL("jsonb", `(ARRAY['null', '"null"', '{"a": 1}'])[1 + i % 3]::jsonb`)}, "items"},
+		"dropped key column": {scenario{schema: ownedSchemaSQL + manyPagesSQL, staged: changeOwnerSQL + `ALTER TABLE billing.items DROP id`}, "items"},
+		"dropped key column of a detached partition": {
+			scenario{schema: partitionedSQL, staged: `ALTER TABLE billing.items DETACH PARTITION billing.high; ALTER TABLE billing.high DROP id`}, "high",
+		},
+		"array bounds": {scenario{schema: keySQL("int[]", `'[0:1]={7,8}'`)}, "items"},
+		"JSON null":    {scenario{schema: keySQL("jsonb", `(ARRAY['null', '"null"', '{"a": 1}'])[1 + i % 3]::jsonb`)}, "items"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.needsVersion18 && pgtest.QueryValue[string](t, pgtest.NewDatabase(t).Connect(t), `SELECT current_setting('server_version_num')`) < "18" {
@@ -55,6 +60,37 @@ func TestRewriteReachesEveryRowAfterASchemaChange(t *testing.T) {
 			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM billing.`+test.checkedTable+` WHERE xmin::text::bigint < `+laterID))
 			assert.Equal(t, expectedConstraints, f.queryText(constraintsSQL))
 		})
+	}
+}
+
+func TestRewriteByPagesStartsAgainAfterTheRowsHaveMoved(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	startCleanup, _ := f.landWithoutCleanup(incrementSQL)
+	f.Exec(t, `ALTER TABLE items DROP id`)
+	locker := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, locker, `BEGIN; SELECT FROM items WHERE note = 'n4400' FOR SHARE`)
+	cursor := f.queryText(`pg_current_xact_id()`)
+	leader := startCleanup()
+	f.waitUntil(`SELECT count(*) = 1 FROM items WHERE xmin::text::bigint < ` + cursor)
+	leader.stop()
+	pgtest.Execute(t, locker, `COMMIT`)
+	f.Exec(t, `VACUUM FULL items`)
+	cursor = f.queryText(`pg_current_xact_id()`)
+	startCleanup().waitForCleanup()
+	assert.Equal(t, "true", f.queryText(`SELECT xmin::text::bigint > `+cursor+` FROM items WHERE note = 'n4400'`))
+}
+
+func TestKeyWhoseTextDependsOnSettingsIsDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: `CREATE DOMAIN price AS money; CREATE TYPE reference AS (tables regclass[]);
+		CREATE TABLE prices (key price PRIMARY KEY, value int); CREATE TABLE sources (key reference PRIMARY KEY, value int);
+		CREATE TABLE terms (key interval PRIMARY KEY, value int, fee money);`})
+	assert.Nil(t, f.rehearse(`UPDATE terms SET value = value + 1`).Evidence.Shadow.Restriction)
+	f.Exec(t, `DO $$BEGIN EXECUTE format('ALTER DATABASE %I SET IntervalStyle = sql_standard', current_database()); END$$`)
+	for tableName, typeName := range map[string]string{"prices": "money", "sources": "regclass", "terms": "interval"} {
+		restriction := f.rehearse(`UPDATE ` + tableName + ` SET value = value + 1`).Evidence.Shadow.Restriction
+		if assert.NotNil(t, restriction, tableName) {
+			assert.Contains(t, restriction.Message, "has the type "+typeName)
+		}
 	}
 }
 

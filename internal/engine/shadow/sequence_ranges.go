@@ -68,7 +68,7 @@ func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
 			}
 			// A statement or a trigger can have computed such a column from the sequence's values.
 			mayBeCopy := slices.Contains(t.generatedColumns, name) && !slices.Contains(t.generatedDefaults, name)
-			isRead = isRead || (mayBeCopy && j.stepTraits.LimitsWidth) || ((isSource || mayBeCopy) && t.mayFormatOnInsert(name))
+			isRead = isRead || (mayBeCopy && j.stepTraits.LimitsWidth) || ((isSource || mayBeCopy) && (t.mayFormatOnInsert(name) || j.mayFormatInEffect(t)))
 		}
 	}
 	if !isRead {
@@ -80,11 +80,19 @@ func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
 		  > pg_catalog.length((coalesce(pg_catalog.pg_sequence_last_value($1::oid), seqmin) + $3::numeric * seqincrement)::text)
 		FROM pg_catalog.pg_sequence WHERE seqrelid = $2::text::regclass`, sequenceOID, getObjectName("range", j.id, sequenceOID), rowCount).Scan(&sequenceName, &hasMoreDigits)
 	if err == nil && hasMoreDigits {
-		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression or a trigger may format those", sequenceName)
+		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression, a trigger or an effect may format those", sequenceName)
 		refusal.Hint = "Put the INSERT before every UPDATE and DELETE."
 		return refusal
 	}
 	return err
+}
+
+// mayFormatInEffect is true if an effect query can truncate a value, and an effect query can read t.
+func (j *job) mayFormatInEffect(t *table) bool {
+	return j.hasFormattingEffect && slices.ContainsFunc(j.units, func(u *unit) bool {
+		return slices.ContainsFunc(u.steps, func(step *stagedStep) bool { return step.kind == kindEffect }) &&
+			slices.ContainsFunc(t.fragments, func(added *fragment) bool { return u.dependsOn(added.owner) })
+	})
 }
 
 // mayFormatOnInsert is true if a generated column of t reads the column name, or an insert trigger of t can truncate a value.

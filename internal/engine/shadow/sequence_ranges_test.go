@@ -112,3 +112,21 @@ func TestRangeThatAddsADigitIsDeclinedIfCodeReadsItsValues(t *testing.T) {
 		})
 	}
 }
+
+func TestRangeThatAddsADigitIsDeclinedIfAnEffectFormatsItsValues(t *testing.T) {
+	t.Parallel()
+	for value, isDeclined := range map[string]bool{`lpad(id::text, 5, '0')`: true, `id`: false} {
+		t.Run(value, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE invoices (id serial PRIMARY KEY, item_id int);`})
+			f.Exec(t, `SET event_triggers = off; CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval, has_conflicted boolean)
+				RETURNS bigint RETURN 200000`)
+			_, err := f.finish(f.newLanding(f.submit(incrementSQL + "INSERT INTO invoices (item_id) SELECT id FROM items;\n-- pgland:effect webhook\n" +
+				`SELECT item_id::text AS idempotency_key, jsonb_build_object('number', ` + value + `) AS payload FROM pgland_new.invoices`)))
+			if isDeclined {
+				assert.ErrorContains(t, err, "more digits")
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+}

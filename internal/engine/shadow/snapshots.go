@@ -63,7 +63,7 @@ func (j *job) findNodeBlocker(ctx context.Context) (string, error) {
 	if err != nil || blocker != "" {
 		return blocker, err
 	}
-	blocker, err = j.nodes.findBlocker(ctx)
+	blocker, err = j.nodes.findBlocker(ctx, j.control)
 	return cmp.Or(blocker, j.findRecentStandbyHolder(ctx), j.findStandbyHolder(ctx)), err
 }
 

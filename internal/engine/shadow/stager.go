@@ -72,6 +72,7 @@ func Start(ctx context.Context, options Options) *Stager {
 	s.tasks.Go(func() { s.repeatCleanup(ctx, s.wake, isAttachedSQL, s.detachJob) })
 	// Freeing large files is slow, and must not delay the removal of another job's triggers.
 	s.tasks.Go(func() { s.repeatCleanup(ctx, s.detached, canDropSQL, s.dropJob) })
+	s.tasks.Go(func() { s.recordStandbys(ctx) })
 	return s
 }
 

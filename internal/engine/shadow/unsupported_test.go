@@ -74,6 +74,8 @@ func TestRestrictionsAreReportedByTheRehearsal(t *testing.T) {
 		{`INSERT INTO orders OVERRIDING USER VALUE SELECT id, balance FROM accounts`, "OVERRIDING USER VALUE"},
 		{`UPDATE accounts a SET points = nextval('ledger_id_seq') FROM (SELECT id FROM accounts ORDER BY handle DESC) sorted WHERE sorted.id = a.id`, "in the order of ORDER BY"},
 		{addPoint + `INSERT INTO orders (value) VALUES ((SELECT max(risk) FROM customers)), (2)`, "VALUES has subqueries"},
+		{`MERGE INTO orders USING (SELECT id FROM accounts ORDER BY id) a ON value = a.id
+			WHEN NOT MATCHED AND a.id % 2 = 0 THEN INSERT (value) VALUES (a.id) WHEN NOT MATCHED THEN INSERT (value) VALUES (-a.id)`, "several INSERT actions"},
 		{`UPDATE checked SET value = value + 1`, "reads the table customers"},
 		{`UPDATE typed SET value = ARRAY[id]`, "reads the table customers"},
 		{`UPDATE expiring SET expires_at = expires_at + '1 day'`, "reads the time"},

@@ -169,6 +169,7 @@ func (p *planner) addMerge(ctx context.Context, statement *pg.MergeStmt, returne
 		}
 		unmatched += ` AND ` + parts.formatExpression(clause.Condition) + ` IS NOT TRUE`
 	}
+	insertCount := len(writes)
 	addActions := func(actions []*pg.Node, with, source, condition string) {
 		merge := parts.parse(`%s MERGE INTO %s %s USING %s ON %s WHEN MATCHED THEN DELETE`, with, target.QualifiedName, alias, source, condition)
 		for _, action := range actions {
@@ -196,7 +197,13 @@ func (p *planner) addMerge(ctx context.Context, statement *pg.MergeStmt, returne
 	if len(writes) > 1 && syntax.Contains(statement, hasArbitraryLimit) {
 		return unsupported.New("Add ORDER BY.", "the source of its MERGE has LIMIT or OFFSET without ORDER BY")
 	}
-	return p.addDisjointWrites(ctx, writes, statement.ReturningList, returned, parts.err)
+	earlierGenerationCount := len(p.generations)
+	err = p.addDisjointWrites(ctx, writes, statement.ReturningList, returned, parts.err)
+	if err == nil && insertCount > 1 && len(p.generations) > earlierGenerationCount {
+		return unsupported.New("Use one INSERT action, with CASE in its values.",
+			"its MERGE has several INSERT actions, and generates identifiers or clock readings in the order of its source")
+	}
+	return err
 }
 
 func hasArbitraryLimit(node any) bool {

@@ -186,6 +186,7 @@ BEGIN
     IF TG_TAG = 'ALTER TABLE' AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_runner() THEN
       -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
       PERFORM pgland.take_ticket() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;
+      PERFORM pgland_shadow.require_published_partitions(true) WHERE upper(current_query() COLLATE "C") LIKE '%DETACH%PARTITION%CONCURRENTLY%';
     END IF;
     IF TG_TAG IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW', 'CREATE INDEX', 'REINDEX') THEN
       -- The view's query or the index's expression may write, in a security-restricted operation that cannot take a ticket.
@@ -219,6 +220,9 @@ BEGIN
       SELECT FROM pg_event_trigger_ddl_commands()
       WHERE 'pg_temp' IS DISTINCT FROM CASE
         WHEN classid = 'pg_trigger'::regclass THEN (pg_identify_object_as_address(classid, objid, 0)).object_names[1] ELSE schema_name END);
+  END IF;
+  IF is_permanent AND (TG_EVENT, TG_TAG) IN (('ddl_command_end', 'ALTER TABLE'), ('sql_drop', 'DROP TABLE')) THEN
+    PERFORM pgland_shadow.require_published_partitions(false);
   END IF;
   IF NOT is_permanent THEN
     RETURN;

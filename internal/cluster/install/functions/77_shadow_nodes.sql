@@ -9,6 +9,40 @@ BEGIN
             AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1);
 END $$;
 
+-- Returns an array of the standbys that stream from this node, or NULL. A logical consumer has a database, and pg_receivewal replays nothing.
+CREATE OR REPLACE FUNCTION pgland_shadow.list_followers() RETURNS json LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  RETURN (
+    SELECT json_agg(json_build_object('name', r.application_name, 'address', coalesce(host(r.client_addr), 'a local socket'),
+                                      'is_asynchronous', r.sync_state = 'async'))
+    FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.usename <> 'pgland' AND replay_lsn IS NOT NULL);
+END $$;
+
+-- Adds followers, in the format of list_followers, to seen_standbys. Returns the greatest number of nodes that
+-- one timeline has had, and the names of that timeline's standbys. It writes nothing unless a standby is new.
+CREATE OR REPLACE FUNCTION pgland_shadow.record_standbys(followers json, OUT node_count integer, OUT names text[])
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  current_identifier bigint := (pg_control_system()).system_identifier;
+  current_timeline text := left(pg_walfile_name(pg_current_wal_lsn()), 8);
+BEGIN
+  PERFORM pgland_shadow.require_service();
+  INSERT INTO pgland_shadow.seen_standbys AS seen
+    SELECT current_identifier, current_timeline, follower.name, count(DISTINCT address) FROM json_to_recordset(followers) follower (name text, address text)
+    GROUP BY follower.name HAVING NOT EXISTS (
+      SELECT FROM pgland_shadow.seen_standbys
+      WHERE (system_identifier, timeline, name) = (current_identifier, current_timeline, follower.name) AND address_count >= count(DISTINCT address))
+    ORDER BY follower.name
+    ON CONFLICT (system_identifier, timeline, name) DO UPDATE SET address_count = greatest(seen.address_count, excluded.address_count);
+  IF FOUND THEN
+    SET LOCAL synchronous_commit = local; -- The caller must not wait for a majority.
+  END IF;
+  SELECT 1 + sum(address_count), array_agg(name ORDER BY name) INTO node_count, names FROM pgland_shadow.seen_standbys
+    WHERE system_identifier = current_identifier GROUP BY timeline ORDER BY 1 DESC, timeline DESC LIMIT 1;
+  node_count := coalesce(node_count, 1);
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland_shadow.describe_node() RETURNS json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -17,11 +51,7 @@ BEGIN
     'identity', extract(epoch FROM pg_postmaster_start_time())::text,
     'is_standby', pg_is_in_recovery(),
     'upstream', (SELECT conninfo FROM pg_stat_wal_receiver WHERE status = 'streaming'),
-    -- A logical consumer has a database, and pg_receivewal replays nothing.
-    'followers', (
-      SELECT json_agg(json_build_object('name', r.application_name, 'address', coalesce(host(r.client_addr), 'a local socket'),
-                                        'is_asynchronous', r.sync_state = 'async'))
-      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.usename <> 'pgland' AND replay_lsn IS NOT NULL),
+    'followers', pgland_shadow.list_followers(),
     'has_customers', EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' AND usename <> 'pgland'),
     'foreign_slot', pgland_shadow.find_foreign_slot(),
     'has_exported_snapshot', EXISTS (SELECT FROM pgland_shadow.list_exported_snapshots()),

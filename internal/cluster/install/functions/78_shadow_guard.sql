@@ -30,8 +30,38 @@ DECLARE
     SELECT parts[cardinality(parts)] FROM (SELECT line FROM string_to_table(frames, E'\n') line WHERE starts_with(line, prefix) OFFSET 0) lines,
       parse_ident(substr(line, length(prefix) + 1), false) parts);
 BEGIN
-  RETURN ('inline_code_block' = ANY (function_names) AND pgland_shadow.may_catch_guard_error(current_query())) IS TRUE
+  RETURN ('inline_code_block' = ANY (function_names) AND pgland_shadow.may_catch_guard_error(concat(current_query(), ' ', frames)))
     OR EXISTS (SELECT FROM pg_proc WHERE proname = ANY (function_names) AND pgland_shadow.may_catch_guard_error(prosrc));
+END $$;
+
+-- False if source, in the procedural language language_name, has no handler that matches SQLSTATE 57014.
+CREATE OR REPLACE FUNCTION pgland_shadow.may_catch_cancellation(source text, language_name name) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+RETURN (
+  SELECT CASE
+    WHEN language_name = 'plpgsql' THEN words @> '{exception, when}' AND words && '{query_canceled, operator_intervention, 57014, 57000}'
+    WHEN starts_with(language_name, 'plpython') THEN words && '{except, finally, import}'
+    WHEN starts_with(language_name, 'plperl') OR starts_with(language_name, 'pltcl') THEN words && '{catch, eval, try}'
+    ELSE true END
+  FROM pgland_shadow.list_words(source) words);
+
+-- True if a function or a DO block in frames, an error context, may catch SQLSTATE 57014. Outside PL/pgSQL, such a handler also catches 40001.
+CREATE OR REPLACE FUNCTION pgland_shadow.is_under_cancellation_handler(frames text, includes_plpgsql boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT includes_plpgsql AND frames NOT LIKE ALL ('{%PL/Python%, %PL/Perl%, %PL/Tcl%}') THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (
+      SELECT FROM (VALUES ('PL/pgSQL function inline_code_block', 'plpgsql'), ('PL/Python anonymous code block', 'plpython'),
+                          ('PL/Perl anonymous code block', 'plperl')) blocks (frame, language_name)
+      WHERE strpos(frames, frame) > 0 AND (includes_plpgsql OR language_name <> 'plpgsql')
+        AND pgland_shadow.may_catch_cancellation(concat(current_query(), ' ', frames), language_name::name))
+    OR EXISTS (
+      SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE CASE WHEN p.oid < 16384 OR NOT lanispl OR pronamespace IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) THEN false
+                 WHEN lanname = 'plpgsql' THEN includes_plpgsql AND strpos(frames, quote_ident(proname) || '(') > 0
+                 ELSE strpos(frames, 'function "' || proname || '"') > 0 END
+        AND pgland_shadow.may_catch_cancellation(prosrc, lanname));
 END $$;
 
 -- True if the caller is planning the client's own query, or is in ANALYZE. The memory in which
@@ -151,6 +181,7 @@ SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   is_old boolean;
   frames text;
+  is_handled boolean;
 BEGIN
   -- A cached plan does not evaluate the guard, and the session's next transaction could import an older snapshot.
   IF pgland_shadow.can_import_old_snapshot(job) THEN
@@ -186,8 +217,15 @@ BEGIN
   -- A handler would turn the error into a wrong result, and OTHERS does not match a cancellation.
   GET DIAGNOSTICS frames = PG_CONTEXT;
   frames := array_to_string((string_to_array(frames, E'\n'))[2:], E'\n');
+  is_handled := pgland_shadow.is_under_handler(frames);
+  -- No handler catches the end of the session.
+  IF pgland_shadow.is_under_cancellation_handler(frames, is_handled) THEN
+    RAISE WARNING 'terminating the session, because a pgland landing replaced table % after its snapshot was taken', leaf
+      USING DETAIL = 'An exception handler could catch any error.', HINT = 'Connect again, and retry the transaction.';
+    PERFORM pg_terminate_backend(pg_backend_pid());
+  END IF;
   RAISE 'could not serialize access due to a concurrent pgland landing'
-    USING ERRCODE = CASE WHEN pgland_shadow.is_under_handler(frames) THEN 'query_canceled' ELSE 'serialization_failure' END,
+    USING ERRCODE = CASE WHEN is_handled THEN 'query_canceled' ELSE 'serialization_failure' END,
     DETAIL = 'The table was replaced after this snapshot was taken.', HINT = 'The transaction might succeed if retried.';
 END $$;
 

@@ -185,6 +185,40 @@ BEGIN
   PERFORM pgland_shadow.switch_triggers(replica_triggers, true);
 END $$;
 
+-- True if a table in which the queued keys of rewrite are sought has lost a column of that key.
+CREATE OR REPLACE FUNCTION pgland_shadow.has_dropped_key_column(rewrite pgland_shadow.rewrites) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pgland_shadow.list_rewrite_targets(rewrite) JOIN pg_attribute ON attrelid = target_oid AND attnum = ANY (key_numbers) WHERE attisdropped);
+END $$;
+
+-- Replaces the keys of rewrite by TIDs, and returns its new row. The queue is then filled with the TIDs of every page of tree_oids.
+CREATE OR REPLACE FUNCTION pgland_shadow.start_page_rewrite(INOUT rewrite pgland_shadow.rewrites, tree_oids oid[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  tid_numbers constant smallint[] := '{-1}';
+BEGIN
+  EXECUTE format('TRUNCATE %s', rewrite.queue_oid::regclass);
+  UPDATE pgland_shadow.rewrites SET key_numbers = tid_numbers, next_page = 0,
+      partition_key_numbers = (SELECT coalesce(jsonb_object_agg(key, tid_numbers), '{}') FROM jsonb_each(partition_key_numbers)),
+      end_page = (SELECT max(pg_relation_size(tree_oid)) / current_setting('block_size')::integer FROM unnest(tree_oids) tree_oid)
+    WHERE job_id = rewrite.job_id AND table_oid = rewrite.table_oid RETURNING * INTO rewrite;
+END $$;
+
+-- Adds to the queue of rewrite the TIDs of the rows in the next pages of tree_oids, and at least one chunk.
+CREATE OR REPLACE FUNCTION pgland_shadow.queue_next_pages(rewrite pgland_shadow.rewrites, tree_oids oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  chunk_size constant integer := 32;
+  page_count integer := greatest(64 / cardinality(tree_oids), 1);
+BEGIN
+  EXECUTE format($sql$INSERT INTO %s SELECT json_agg(json_build_object('t1', ctid))
+      FROM (SELECT ctid, row_number() OVER () / $3 AS chunk FROM (%s) page_rows) numbered GROUP BY chunk UNION ALL SELECT '[]'$sql$, rewrite.queue_oid::regclass,
+    (SELECT string_agg(format('SELECT ctid FROM ONLY %s WHERE ctid > $1 AND ctid < $2', oid::regclass), ' UNION ') FROM pg_class WHERE oid = ANY (tree_oids) AND relkind = 'r'))
+    USING format('(%s,0)', rewrite.next_page)::tid, format('(%s,0)', rewrite.next_page + page_count)::tid, chunk_size;
+  UPDATE pgland_shadow.rewrites SET next_page = next_page + page_count WHERE job_id = rewrite.job_id AND table_oid = rewrite.table_oid;
+END $$;
+
 -- Rewrites the rows of chunk_count chunks, which follow the queue's position after_position and skipped_count further chunks.
 -- last_position is NULL at the end of the queue. is_done is true once the rewrite has ended.
 --
@@ -196,6 +230,7 @@ SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off S
 DECLARE
   -- A row version that is older by 2^31 transactions looks newer.
   max_comparable_age constant bigint := 1 << 30;
+  select_chunks_sql constant text := 'SELECT array_agg(ctid), array_agg(keys), max(ctid) FROM (SELECT ctid, keys FROM %s WHERE ctid > $1 OFFSET $2 LIMIT $3) next';
   queue regclass := to_regclass(format('pgland_shadow.written_%s_%s', job, target));
   rewrite pgland_shadow.rewrites;
   target_oids oid[];
@@ -216,8 +251,21 @@ BEGIN
   -- In a restored dump the queue has another OID, and every row a new xmin.
   is_done := (queue = rewrite.queue_oid AND target_oids <> '{}') IS NOT TRUE;
   IF NOT is_done THEN
-    EXECUTE format('SELECT array_agg(ctid), array_agg(keys), max(ctid) FROM (SELECT ctid, keys FROM %s WHERE ctid > $1 OFFSET $2 LIMIT $3) next', queue)
-      INTO positions, chunks, last_position USING after_position, skipped_count, chunk_count;
+    EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', array_to_string(target_oids::regclass[], ', '));
+    trees := ARRAY(SELECT unnest(pgland_shadow.list_tree(target_oid)) FROM unnest(target_oids) target_oid);
+    current_filenodes := ARRAY(SELECT DISTINCT pg_relation_filenode(table_oid) FROM unnest(trees) table_oid ORDER BY 1);
+    -- A new file has other TIDs.
+    IF pgland_shadow.has_dropped_key_column(rewrite) OR rewrite.next_page IS NOT NULL AND current_filenodes <> rewrite.filenodes THEN
+      rewrite := pgland_shadow.start_page_rewrite(rewrite, trees);
+      after_position := '(0,0)';
+      skipped_count := 0;
+    END IF;
+    EXECUTE format(select_chunks_sql, queue) INTO positions, chunks, last_position USING after_position, skipped_count, chunk_count;
+    IF chunks IS NULL AND rewrite.next_page < rewrite.end_page THEN
+      PERFORM pgland_shadow.queue_next_pages(rewrite, trees);
+      -- A new chunk can precede after_position, and is then left to the next pass.
+      EXECUTE format(select_chunks_sql, queue) INTO positions, chunks, last_position USING after_position, skipped_count, chunk_count;
+    END IF;
     is_done := chunks IS NULL AND after_position = '(0,0)' AND skipped_count = 0;
   END IF;
   IF is_done THEN
@@ -226,10 +274,7 @@ BEGIN
   IF chunks IS NULL THEN
     RETURN;
   END IF;
-  EXECUTE format('LOCK TABLE %s IN ROW EXCLUSIVE MODE', array_to_string(target_oids::regclass[], ', '));
-  trees := ARRAY(SELECT unnest(pgland_shadow.list_tree(target_oid)) FROM unnest(target_oids) target_oid);
   -- A later swap publishes row versions that are newer than first_transaction_id.
-  current_filenodes := ARRAY(SELECT DISTINCT pg_relation_filenode(table_oid) FROM unnest(trees) table_oid ORDER BY 1);
   IF current_filenodes IS DISTINCT FROM rewrite.filenodes THEN
     rewrite.first_transaction_id := pg_current_xact_id();
   END IF;
@@ -278,6 +323,39 @@ BEGIN
     RAISE 'a consumer that polls % by xmin would miss the rows of a large change, which are not rewritten yet: let a pgland server run until '
       'pgland_shadow.rewrites is empty, or, if there is no such consumer, run `pgland declare no-incremental-readers %`', table_name, table_name;
   END IF;
+END $$;
+
+-- Fails if a partition has left a table that is published as a whole, before its rewrite has ended: the subscribers would keep its old rows.
+-- With is_concurrent_detach, it precedes a command that commits before its end, and fails if that command can name such a table.
+CREATE OR REPLACE FUNCTION pgland_shadow.require_published_partitions(is_concurrent_detach boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  rewrite record;
+  tree oid[];
+BEGIN
+  -- A partly restored dump lacks tables, and needs no rewrite.
+  IF to_regclass('pgland_shadow.jobs') IS NULL OR to_regclass('pgland_shadow.rewrites') IS NULL THEN
+    RETURN;
+  END IF;
+  FOR rewrite IN
+    SELECT table_oid, partition_key_numbers FROM pgland_shadow.rewrites JOIN pgland_shadow.jobs ON id = job_id
+    WHERE transaction_id IS NOT NULL AND partition_key_numbers <> '{}' AND queue_oid = to_regclass(format('pgland_shadow.written_%s_%s', id, table_oid))
+  LOOP
+    -- Any other command would wait for the locks with which the partitions are listed.
+    CONTINUE WHEN CASE WHEN is_concurrent_detach
+      THEN NOT EXISTS (SELECT FROM jsonb_object_keys(rewrite.partition_key_numbers) key, pg_partition_ancestors(key::oid) JOIN pg_class c ON c.oid = relid
+                       WHERE relkind = 'p' AND strpos(lower(current_query()), lower(relname)) > 0)
+      ELSE NOT EXISTS (SELECT FROM jsonb_object_keys(rewrite.partition_key_numbers) key WHERE pg_partition_root(key::oid)::oid IS DISTINCT FROM rewrite.table_oid)
+        OR NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND rewrite.partition_key_numbers ? relation::text
+                       AND pg_partition_root(relation)::oid IS DISTINCT FROM rewrite.table_oid) END;
+    tree := pgland_shadow.list_tree(rewrite.table_oid);
+    IF EXISTS (SELECT FROM pgland_shadow.list_publications(rewrite.table_oid) JOIN pg_publication p ON p.oid = publication_oid
+               WHERE pubviaroot OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND relkind = 'p' AND c.oid = ANY (tree)))
+    THEN
+      RAISE 'cannot remove a partition of % yet, because its subscribers have not received all rows of a large change', rewrite.table_oid::regclass
+        USING ERRCODE = 'object_in_use', HINT = 'Let a pgland server run until pgland_shadow.rewrites is empty, and repeat the command.';
+    END IF;
+  END LOOP;
 END $$;
 
 -- Analyzes one leaf table that job has swapped, and returns false if none was left. It can cancel an ordinary autovacuum.

@@ -1,0 +1,70 @@
+package shadow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
+)
+
+func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
+	t.Parallel()
+	const plansSQL = `CREATE TABLE plans (id int PRIMARY KEY, price int, ended_at timestamptz, created_at timestamptz DEFAULT now(), updated_at timestamptz DEFAULT now());
+		INSERT INTO plans (id, price) SELECT i, i FROM generate_series(1, 600) i;
+		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+		CREATE TRIGGER touch BEFORE UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION touch();`
+	formatHistory := func(columns, values string) string {
+		return fmt.Sprintf(`CREATE TABLE history (%s, serial_id bigserial PRIMARY KEY);
+			CREATE FUNCTION add_version() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO history SELECT %s; RETURN NULL; END$$;
+			CREATE TRIGGER add_version AFTER UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION add_version();`, columns, values)
+	}
+	const (
+		raiseSQL  = `UPDATE plans SET price = price + 1`
+		endSQL    = `UPDATE plans SET ended_at = now()`
+		updateSQL = `UPDATE plans SET price = 0 WHERE id = 7`
+		insertSQL = `INSERT INTO plans (id, price) VALUES (0, 0)`
+	)
+	periodSQL := formatHistory(`valid_from timestamptz, valid_to timestamptz`, `OLD.updated_at, now()`)
+	for name, test := range map[string]struct{ schema, change, write, expectedCause string }{
+		"period of a version":       {periodSQL, raiseSQL, updateSQL, "later than the start of staging"},
+		"period without time zones": {formatHistory(`valid_from timestamp, valid_to timestamp`, `OLD.updated_at, now()`), raiseSQL, updateSQL, "later than the start of staging"},
+		"copy of the old row":       {formatHistory(`LIKE plans, valid_to timestamptz`, `OLD.*, now()`), raiseSQL, updateSQL, "later than the start of staging"},
+		"range":                     {formatHistory(`period tstzrange`, `tstzrange(OLD.updated_at, now())`), raiseSQL, updateSQL, "range lower bound"},
+		"end of a new row":          {"", endSQL, insertSQL, "later than the start of staging"},
+		"no later time":             {periodSQL, raiseSQL, `DELETE FROM plans WHERE id = 7`, ""},
+		"end of an updated row":     {"", endSQL, updateSQL, ""},
+		"new row that is excluded":  {"", endSQL + ` WHERE created_at <= now()`, insertSQL, ""},
+		"modification time":         {"", raiseSQL + `, updated_at = now()`, insertSQL, ""},
+		"copy of the new row":       {formatHistory(`LIKE plans, logged_at timestamptz`, `NEW.*, now()`), raiseSQL, insertSQL + `;` + updateSQL, ""},
+		"audit with clock readings": {
+			formatHistory(`old_row jsonb, logged_at timestamptz, clock_time timestamptz, due_at timestamptz`, `to_jsonb(OLD), now(), now() + random() * interval '1 ms', now() + '1 ms'`),
+			raiseSQL, insertSQL + `;` + updateSQL, "",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: plansSQL + test.schema})
+			current := f.stage(f.submit("-- pgland:overwrite plans.ended_at\n" + test.change))
+			f.write(test.write)
+			_, err := f.finish(current)
+			if test.expectedCause == "" {
+				require.NoError(t, err)
+				return
+			}
+			var refusal *model.Refusal
+			require.ErrorAs(t, err, &refusal)
+			assert.Equal(t, model.ReasonUnsupported, refusal.Reason)
+			assert.Contains(t, refusal.Message, test.expectedCause)
+		})
+	}
+}
+
+func TestClockIsNotReadBeforeTheEndOfAHold(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `ALTER TABLE items ADD elapsed interval;`})
+	request := f.submit(`UPDATE items SET elapsed = clock_timestamp() - now()`)
+	f.Exec(t, `UPDATE pgland.proposals SET staged_for = now() + interval '8 s'`)
+	f.requireLanded(f.newLanding(request))
+	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM items WHERE elapsed < '0'`))
+}
