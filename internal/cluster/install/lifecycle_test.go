@@ -238,3 +238,21 @@ func TestCustomersTriggerCapturesNothing(t *testing.T) {
 		SET pgland.statement_index = 1; UPDATE accounts SET balance = 0`)
 	assert.Zero(t, pgtest.QueryValue[int](t, database.Connect(t), `SELECT count(*) FROM pgland.captured_rows`))
 }
+
+// Roles belong to the cluster, so an installation in another database can create or alter one meanwhile.
+func TestInstallIsRepeatedAfterAConcurrentChangeOfItsLogin(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	other := node.Connect(t)
+	observer := node.Connect(t)
+	for _, statement := range []string{`CREATE ROLE pgland LOGIN REPLICATION`, `ALTER ROLE pgland PASSWORD 'other'`} {
+		pgtest.Execute(t, other, `BEGIN; `+statement)
+		result := startCall(func() error {
+			_, err := install.Install(t.Context(), node.URL, install.Options{Password: "password"})
+			return err
+		})
+		pgtest.WaitUntilTrue(t, observer, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid')`)
+		pgtest.Execute(t, other, `COMMIT`)
+		require.NoError(t, pgtest.ReceiveValue(t, result), statement)
+	}
+}

@@ -2,13 +2,16 @@ package install
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/sqlstate"
@@ -24,7 +27,7 @@ const (
 	ownTables = "pgland.*"
 )
 
-// retryLockFailures repeats attempt after a lock timeout or a deadlock, for up to
+// retryLockFailures repeats attempt after a lock timeout, a deadlock or a concurrent change of a role, for up to
 // tableRetryTimeout. It names the sessions that hold a lock on table.
 func retryLockFailures(ctx context.Context, connection *pgx.Conn, table string, attempt func() error) error {
 	startedAt := time.Now()
@@ -32,7 +35,7 @@ func retryLockFailures(ctx context.Context, connection *pgx.Conn, table string, 
 	for {
 		err := attempt()
 		switch code := sqlstate.GetCode(err); {
-		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected:
+		case code != pgerrcode.LockNotAvailable && code != pgerrcode.DeadlockDetected && !isSharedCatalogConflict(err):
 			return err
 		case time.Since(startedAt) > tableRetryTimeout:
 			return fmt.Errorf("%s stayed locked for %s (%s): end the long transaction or vacuum, and run the command again",
@@ -45,6 +48,13 @@ func retryLockFailures(ctx context.Context, connection *pgx.Conn, table string, 
 			return err
 		}
 	}
+}
+
+// isSharedCatalogConflict reports whether err can mean that a session in another database has created or altered the same role.
+func isSharedCatalogConflict(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && (serverError.Message == "tuple concurrently updated" || // PostgreSQL does not translate this.
+		serverError.Code == pgerrcode.UniqueViolation && slices.Contains([]string{"pg_authid", "pg_auth_members", "pg_db_role_setting"}, serverError.TableName))
 }
 
 // describeLockHolders names the three oldest transactions with a lock on table.
