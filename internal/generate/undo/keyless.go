@@ -54,11 +54,14 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 		}
 	}
 	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed)
+	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
+	if len(summed) > 0 {
+		query += "\nUNION ALL\n" + t.formatMultisetQuery(t.selectAmbiguousRows(slices.Concat(undoSets, landingSets), compared), t.storedColumns, nil)
+	}
 	if !t.hasAddedColumns() {
 		return query
 	}
 	// An added column has no stored values, so it is compared only in the rows that the landing did not write.
-	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
 	var conditions []string
 	for _, rows := range landingSets {
 		conditions = append(conditions, fmt.Sprintf("NOT EXISTS (SELECT FROM %s WHERE %s = %s)", rows.source, t.formatRowText(compared, rows.valueFormat), t.formatRowText(compared, "t.{column}")))
@@ -68,6 +71,15 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 		undoSets[index].source += " WHERE " + strings.Join(conditions, " AND ")
 	}
 	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil)
+}
+
+// selectAmbiguousRows restricts sets to the rows whose columns equal those of several rows of t. A sum cannot tell which of them was written.
+func (t *table) selectAmbiguousRows(sets []rowSet, columns []string) []rowSet {
+	for index, rows := range sets {
+		sets[index].source += fmt.Sprintf(" WHERE %s IN (SELECT %s FROM %s t GROUP BY 1 HAVING count(*) > 1)",
+			t.formatRowText(columns, rows.valueFormat), t.formatRowText(columns, "t.{column}"), t.formatTarget())
+	}
+	return sets
 }
 
 // writeLandingSets writes the columns of the row versions that changes replaced, and of those that they created.

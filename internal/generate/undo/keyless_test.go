@@ -38,3 +38,17 @@ func TestUndoWithoutAKeyIsRefusedIfItCannotIdentifyARow(t *testing.T) {
 		},
 	})
 }
+
+// The landing increments the first row's counter, and the undo decrements the second row's.
+func TestUndoWithoutAKeyDoesNotCancelWritesOfTwoRows(t *testing.T) {
+	runUndoCases(t, map[string]undoCase{
+		"rows that differ only in their counters": {
+			schema: `CREATE TABLE payments (id int PRIMARY KEY); CREATE TABLE totals (name text, total int); INSERT INTO totals VALUES ('a', 10), ('a', 50);
+				CREATE FUNCTION count_payment() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+				  UPDATE totals SET total = total + 1 WHERE total < 20 AND NEW.id IS NOT NULL;
+				  UPDATE totals SET total = total - 1 WHERE total > 20 AND OLD.id IS NOT NULL; RETURN NULL; END';
+				CREATE TRIGGER count_payment AFTER INSERT OR DELETE ON payments FOR EACH ROW EXECUTE FUNCTION count_payment()`,
+			change: `INSERT INTO payments VALUES (1)`, expected: "has a write in only one",
+		},
+	})
+}

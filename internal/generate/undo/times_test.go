@@ -164,6 +164,10 @@ func TestUndoRefusesATimeThatATriggerReplacesOnlyIfAssigned(t *testing.T) {
 	update := undoCase{change: `UPDATE invoices SET paid_at = now() WHERE id = 1`, expected: `column "paid_at" of row id=1`}
 	runUndoCases(t, map[string]undoCase{
 		"comparison in the function": buildInvoiceCase(`UPDATE`, replaceTime, update),
-		"UPDATE OF the column":       buildInvoiceCase(`UPDATE OF paid_at`, `NEW.paid_at := now()`, update),
+		"comparison of documents":    buildInvoiceCase(`UPDATE`, `IF to_jsonb(NEW)->'paid_at' <> to_jsonb(OLD)->'paid_at' THEN NEW.paid_at := now(); END IF`, update),
+		"comparison in another function": buildInvoiceCase(`UPDATE`, `IF has_other_time(NEW, OLD) THEN NEW.paid_at := now(); END IF`, undoCase{
+			schema: `CREATE FUNCTION has_other_time(invoices, invoices) RETURNS boolean RETURN $1.paid_at <> $2.paid_at`, change: update.change, expected: update.expected,
+		}),
+		"UPDATE OF the column": buildInvoiceCase(`UPDATE OF paid_at`, `NEW.paid_at := now()`, update),
 	})
 }

@@ -62,17 +62,17 @@ func (t *trigger) canAssignColumn(column string) bool {
 	return false
 }
 
-// canReadColumn is false only if t names column nowhere but as the target of an assignment.
+// canReadColumn is false only if t names column nowhere but as the target of an assignment, and passes NEW to nothing.
 func (t *trigger) canReadColumn(column string) bool {
 	column = strings.ToLower(column)
-	if words, isComplete := scanWords(t.Definition); !isComplete || slices.Contains(words, column) {
+	if words, isComplete := scanWords(t.Definition); !isComplete || slices.Contains(words, column) || canExamineNewRow(words) {
 		return true
 	}
 	if t.isModDateTime() {
 		return false
 	}
 	words, isComplete := scanWords(t.Body)
-	if t.Language != "plpgsql" || !isComplete {
+	if t.Language != "plpgsql" || !isComplete || canExamineNewRow(words) {
 		return true
 	}
 	for index, word := range words {
@@ -81,6 +81,19 @@ func (t *trigger) canReadColumn(column string) bool {
 		}
 	}
 	return false
+}
+
+// canExamineNewRow reports whether words use NEW as a whole, other than to return it or to compare it with OLD, which cannot tell which column differs.
+func canExamineNewRow(words []string) bool {
+	text := " " + strings.Join(words, " ") + " "
+	for _, row := range []string{"new", "old"} {
+		text = strings.NewReplacer(" row ( "+row+" . * ) ", " "+row+" ", " "+row+" . * ", " "+row+" ").Replace(text)
+	}
+	text = strings.ReplaceAll(text, " return new ; ", " ; ")
+	for _, operator := range []string{"is distinct from", "is not distinct from", "=", "<>", "!=", "*=", "*<>"} {
+		text = strings.NewReplacer(" new "+operator+" old ", " ", " old "+operator+" new ", " ").Replace(text)
+	}
+	return strings.Count(text, " new ") > strings.Count(text, " new . ")
 }
 
 // isAssignmentTarget reports whether words[index] is the column of a statement that begins with "NEW.column :=" or "NEW.column =".

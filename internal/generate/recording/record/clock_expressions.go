@@ -44,6 +44,8 @@ type columnRead struct {
 	isCondition      bool
 	// isCopy is true if the value is passed on unchanged.
 	isCopy bool
+	// isUnqualified is true if column can also be the name of a whole row.
+	isUnqualified bool
 	// changeTestFunction is the trigger function, if the reference only compares NEW with OLD.
 	changeTestFunction string
 }
@@ -66,8 +68,8 @@ func (u *clockUse) addValue(value *pg.Node, scope clockScope) {
 
 func (u *clockUse) addReference(reference *pg.ColumnRef, scope clockScope, isCopy bool) {
 	names := syntax.GetNames(reference.Fields)
-	read := columnRead{column: names[len(names)-1], target: scope.target, isCondition: scope.isCondition, isCopy: isCopy}
-	if scope.rowRelation != "" && slices.Contains([]string{"new", "old"}, names[0]) {
+	read := columnRead{column: names[len(names)-1], target: scope.target, isCondition: scope.isCondition, isCopy: isCopy, isUnqualified: len(names) == 1}
+	if scope.rowRelation != "" && isTriggerRow(names[0]) {
 		read.relation = scope.rowRelation
 		if len(names) == 1 && scope.target != (storedTime{}) {
 			read.column = anyName
@@ -90,7 +92,17 @@ func (u *clockUse) addExpression(node any, scope clockScope) bool {
 	case *pg.NullTest:
 		return node.Arg.GetColumnRef() != nil
 	case *pg.A_Expr:
-		return u.addChangeTest(node, scope)
+		if u.addChangeTest(node, scope) {
+			return true
+		}
+		u.addRowUses(node, scope)
+		u.addIndirectCalls(node.Name)
+	case *pg.SubLink:
+		u.addIndirectCalls(node.OperName)
+	case *pg.TypeCast:
+		u.addIndirectCalls(node.TypeName.GetNames())
+	case *pg.Alias:
+		u.rowNames[node.Aliasname] = true
 	case *pg.A_Indirection:
 		u.addColumnNames(node.Indirection, scope)
 	case *pg.JoinExpr:
@@ -100,6 +112,7 @@ func (u *clockUse) addExpression(node any, scope clockScope) bool {
 		}
 	case *pg.RangeVar:
 		u.addRead(node.Relname, scope)
+		u.rowNames[node.Relname] = true
 		if len(node.Alias.GetColnames()) > 0 {
 			u.reads[columnRead{relation: node.Relname, column: anyName}] = true
 		}
@@ -117,18 +130,16 @@ func (u *clockUse) addColumnNames(nodes []*pg.Node, scope clockScope) {
 	}
 }
 
-// addChangeTest reports whether operation compares one column of NEW and OLD, and has been added.
+// addChangeTest reports whether operation compares NEW and OLD, or one column of them, and has been added.
 func (u *clockUse) addChangeTest(operation *pg.A_Expr, scope clockScope) bool {
-	leftRow, column := syntax.SplitName(operation.Lexpr.GetColumnRef().GetFields())
-	rightRow, rightColumn := syntax.SplitName(operation.Rexpr.GetColumnRef().GetFields())
+	leftRow, column := splitComparedName(operation.Lexpr)
+	rightRow, rightColumn := splitComparedName(operation.Rexpr)
 	_, operator := syntax.SplitName(operation.Name)
 	if scope.function == "" || scope.rowRelation == "" || column != rightColumn || operator != "=" && operator != "<>" ||
 		leftRow+rightRow != "newold" && leftRow+rightRow != "oldnew" {
 		return false
 	}
-	if column != "" && column != anyName {
-		u.reads[columnRead{relation: scope.rowRelation, column: column, isCondition: true, changeTestFunction: scope.function}] = true
-	}
+	u.reads[columnRead{relation: scope.rowRelation, column: column, isCondition: true, changeTestFunction: scope.function}] = true
 	return true
 }
 
@@ -147,7 +158,19 @@ func (u *clockUse) addCall(node any, scope clockScope) {
 		if slices.Contains(clockFunctions, name) {
 			u.addClockReading(scope)
 		}
+		if !slices.Contains(serializingFunctions, name) {
+			u.addRowUses(node, scope)
+		}
 		u.addFunction(name, "")
+		u.addIndirectCalls(node.Funcname)
+	}
+}
+
+// addIndirectCalls adds the functions behind the operators, the aggregates and the casts to the type with this name.
+func (u *clockUse) addIndirectCalls(qualifiedName []*pg.Node) {
+	_, name := syntax.SplitName(qualifiedName)
+	for _, code := range u.schema.code[codeKey{codeIndirectCall, name}] {
+		u.addFunction(code.name, "")
 	}
 }
 
@@ -157,12 +180,15 @@ func (u *clockUse) addProcedure(procedure *syntax.Procedure, parseError error, s
 		u.addUnknownCode()
 		return
 	}
+	for _, variable := range procedure.Variables {
+		u.rowNames[variable.Name] = u.rowNames[variable.Name] || u.schema.canBeRowType(variable.Type)
+	}
 	var others []syntax.Fragment
 	for _, fragment := range procedure.Fragments {
 		value := getOnlyValue(fragment.Node)
 		isLocal := slices.ContainsFunc(procedure.Variables, func(variable syntax.Variable) bool { return variable.Name == fragment.Target })
 		// A parameter can return its value to the caller.
-		if isLocal && scope.rowRelation != "" && (value.GetFuncCall() != nil && value.GetFuncCall().Args == nil || value.GetSqlvalueFunction() != nil) && readsClock(value) {
+		if isLocal && scope.rowRelation != "" && isPlainClockReading(value) {
 			u.readsClock = true
 			u.clockVariables[[2]string{scope.function, fragment.Target}] = true
 		} else {
@@ -174,6 +200,9 @@ func (u *clockUse) addProcedure(procedure *syntax.Procedure, parseError error, s
 		if value := getOnlyValue(fragment.Node); isField && scope.rowRelation != "" && value != nil {
 			u.addValue(value, scope.withTarget(storedTime{scope.rowRelation, column}))
 		} else {
+			if fragment.Target != "" || len(fragment.IntoTargets) > 0 {
+				u.addRowUses(fragment.Node, scope)
+			}
 			u.addTree(fragment.Node, scope)
 		}
 	}

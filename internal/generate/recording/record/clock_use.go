@@ -20,7 +20,11 @@ type clockUse struct {
 	mayTruncate                     bool
 	// clockVariables has the function and the name of each variable that is assigned the clock.
 	clockVariables map[[2]string]bool
-	isVisited      map[clockVisit]bool
+	// rowNames has the relations, aliases and variables whose name can denote a whole row.
+	rowNames map[string]bool
+	// modificationTimes has the result of listModificationTimes for each trigger function.
+	modificationTimes map[string][]string
+	isVisited         map[clockVisit]bool
 }
 
 // clockVisit identifies the visit of a function or a relation.
@@ -44,6 +48,7 @@ func (s *Schema) findClockUse(entry *Entry) *clockUse {
 	use := &clockUse{
 		schema: s, stores: map[clockStore]bool{}, reads: map[columnRead]bool{}, isVisited: map[clockVisit]bool{},
 		readRelations: map[string]bool{}, writtenRelations: map[string]bool{}, clockVariables: map[[2]string]bool{},
+		rowNames: map[string]bool{}, modificationTimes: map[string][]string{},
 	}
 	root := parseEntry(entry)
 	if query := root.GetSelectStmt(); query != nil && !usesSelectList(query) {
@@ -61,6 +66,7 @@ func (s *Schema) findClockUse(entry *Entry) *clockUse {
 		return use
 	}
 	use.addTree(root, clockScope{})
+	use.addIndirectCalls(nil) // Any statement can apply a cast that it does not name.
 	return use
 }
 
@@ -283,8 +289,15 @@ func (u *clockUse) addTrigger(relation string, trigger *pg.CreateTrigStmt, event
 		u.readRelations[relation] = true
 	}
 	u.addFunction(name, relation)
+	definitions := u.schema.code[codeKey{codeFunction, name}]
 	if translation := syntax.TranslateContribTrigger(name, syntax.GetNames(trigger.Args)); translation != "" {
 		u.addDefinition(translation, scope)
+		u.modificationTimes[name] = append(u.modificationTimes[name], listModificationTimes(translation)...)
+	} else if len(definitions) == 1 {
+		u.modificationTimes[name] = listModificationTimes(definitions[0].sql)
+	}
+	if name == "suppress_redundant_updates_trigger" {
+		u.reads[columnRead{relation: relation, column: anyName, isCondition: true, changeTestFunction: name}] = true
 	}
 }
 

@@ -37,7 +37,7 @@ func (h *clockHistory) addEntry(entry *Entry, schema *Schema) error {
 	}
 	var err error
 	for _, stored := range slices.SortedFunc(maps.Keys(h.outdated), func(first, second storedTime) int { return strings.Compare(first.String(), second.String()) }) {
-		if err == nil && use.usesTime(stored) {
+		if err == nil && use.usesTime(stored, h.outdated) {
 			err = fmt.Errorf("it can use a time that statement %d stored in %s, and a later transaction has read the clock, but the file is one transaction "+
 				"with one now(); repeat the work in one transaction on a new branch", h.outdated[stored], stored)
 		}
@@ -110,6 +110,9 @@ func (u *clockUse) readsRelation(relation string) bool {
 }
 
 func (u *clockUse) canRead(read columnRead, stored storedTime) bool {
+	if read.isUnqualified && u.rowNames[read.column] && !isTriggerRow(read.column) {
+		read.column = anyName
+	}
 	if read.relation != "" {
 		return matchesName(read.relation, stored.relation) && matchesName(read.column, stored.column)
 	}
@@ -117,9 +120,18 @@ func (u *clockUse) canRead(read columnRead, stored storedTime) bool {
 }
 
 // usesTime reports whether the statement can compute or decide something from an earlier statement's time in stored.
-func (u *clockUse) usesTime(stored storedTime) bool {
+func (u *clockUse) usesTime(stored storedTime, outdated map[storedTime]int) bool {
 	for read := range u.reads {
-		if !read.isCopy && u.readsRelation(stored.relation) && u.canRead(read, stored) && (read.changeTestFunction == "" || u.canAssignTime(read)) {
+		if read.isCopy || !u.readsRelation(stored.relation) || !u.canRead(read, stored) {
+			continue
+		}
+		if read.changeTestFunction != "" && read.column == anyName {
+			if u.isRowChangeHarmless(read.changeTestFunction, stored, outdated) {
+				continue
+			}
+			read.column = stored.column
+		}
+		if read.changeTestFunction == "" || u.canAssignTime(read) {
 			return true
 		}
 	}
@@ -137,7 +149,8 @@ func (u *clockUse) canAssignTime(read columnRead) bool {
 		}
 	}
 	for other := range u.reads {
-		if other.target == (storedTime{read.relation, read.column}) {
+		isOwnValue := other.isCopy && other.target == storedTime{other.relation, other.column}
+		if other.target == (storedTime{read.relation, read.column}) && !isOwnValue {
 			return true
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,6 +30,11 @@ const (
 	codeChild  = "child"
 	// codeCascade names a table that a foreign key's action can write.
 	codeCascade = "cascade"
+	// codeIndirectCall names a function of an operator, an aggregate or a cast. Its owner is their name, that of the cast's
+	// result type, or "" for a cast that needs no explicit syntax.
+	codeIndirectCall = "indirect call"
+	// codeRowType is owned by the name of a composite type, which includes each relation.
+	codeRowType = "row type"
 )
 
 // codeKey has a kind, and the unqualified name of a function or a relation.
@@ -57,7 +64,14 @@ const storedCodeQuery = `
 	UNION ALL SELECT kind, owner, name, '' FROM pg_inherits JOIN relations c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent,
 	  LATERAL (VALUES ('parent', c.relname, p.relname), ('child', p.relname, c.relname)) links (kind, owner, name)
 	UNION ALL SELECT 'cascade', p.relname, c.relname, '' FROM pg_constraint JOIN relations c ON c.oid = conrelid JOIN relations p ON p.oid = confrelid
-	WHERE confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r')`
+	WHERE confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r')
+	UNION ALL SELECT 'row type', relname, '', '' FROM relations
+	UNION ALL SELECT 'indirect call', owner, proname::text, '' FROM (
+	  SELECT oprname::text, oprcode::oid FROM pg_operator
+	  UNION ALL SELECT CASE castcontext WHEN 'e' THEN typname::text ELSE '' END, castfunc FROM pg_cast JOIN pg_type t ON t.oid = casttarget
+	  UNION ALL SELECT proname::text, unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[])
+	  FROM pg_aggregate JOIN pg_proc a ON a.oid = aggfnoid) calls (owner, function_oid)
+	JOIN pg_proc p ON p.oid = function_oid JOIN pg_namespace n ON n.oid = pronamespace WHERE pgland.is_user_schema(nspname)`
 
 func loadStoredCode(ctx context.Context, database catalog.Querier) (map[codeKey][]storedCode, error) {
 	rows, _ := database.Query(ctx, storedCodeQuery)
@@ -85,6 +99,17 @@ func parseFunction(sql string) (*syntax.Procedure, error) {
 		return syntax.ParseFunctionWithRowTypes(sql, definition)
 	}
 	return procedure, nil
+}
+
+// canBeRowType reports whether a variable with the declared type can hold a whole row.
+func (s *Schema) canBeRowType(declaredType string) bool {
+	words := strings.FieldsFunc(declaredType, func(character rune) bool { return strings.ContainsRune(`."%[] `, character) })
+	if len(words) == 0 {
+		return true
+	}
+	name := words[len(words)-1]
+	return slices.Contains([]string{"record", "rowtype", "anyelement", "anycompatible"}, strings.ToLower(name)) ||
+		s.code[codeKey{codeRowType, name}] != nil || s.code[codeKey{codeRowType, strings.ToLower(name)}] != nil
 }
 
 // listRelatives returns relation, followed by its descendants for codeChild, or by its ancestors for codeParent.

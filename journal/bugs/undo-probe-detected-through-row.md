@@ -1,0 +1,11 @@
+# An undo replaced a time whose trigger read it through the whole row
+
+**Found by** reading the code, and reproduced by a test. A trigger set `paid_at` to the clock only if `to_jsonb(NEW)` showed that it was assigned. The undo took it for a modification time.
+
+**Cause.** The probe assigns another time if the trigger does not name the column.
+
+**Fix.** This was the rule's third bug, so it is an allowlist now: that assignment is made only if the trigger uses `NEW` as a whole for nothing but `RETURN NEW` and a comparison with `OLD`.
+
+**Cost.** Beside a trigger that skips unchanged rows by comparing documents, the undo of a delete needs `pgland:accept`.
+
+**Tests.** `TestUndoRefusesATimeThatATriggerReplacesOnlyIfAssigned`.
