@@ -32,6 +32,9 @@ func (u Update) IsExempt() bool {
 	return slices.ContainsFunc(u.Conditions, u.namesOldValue) || getValueKind(u.Column) != kindJSON && u.usesOldValue(u.Value)
 }
 
+// IsRelative reports whether every branch of the new value has the old value as an operand.
+func (u Update) IsRelative() bool { return u.usesOldValue(u.Value) }
+
 // RequiresNull reports whether a condition can be true only if the old value is NULL. The author then allows any new value, also that of a trigger.
 func (u Update) RequiresNull() bool { return slices.ContainsFunc(u.Conditions, u.testsForNull) }
 

@@ -29,7 +29,8 @@ type Analysis struct {
 type TableAnalysis struct {
 	// ComparedColumns lists the columns that a write without an exemption can change or delete.
 	ComparedColumns []string `json:"compared_columns,omitempty"`
-	// ReplacedColumns lists the columns that a top-level statement assigns without an exemption.
+	// ReplacedColumns lists the columns whose new value can be a constant: a top-level statement assigns
+	// them without an exemption, or other code does not compute them from themselves.
 	ReplacedColumns []string `json:"replaced_columns,omitempty"`
 	// Exemptions is by the index of a top-level statement that updates the table.
 	Exemptions map[int]Exemption `json:"exemptions,omitempty"`

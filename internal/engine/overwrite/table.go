@@ -41,7 +41,8 @@ type column struct {
 	format string
 	// class is set only in an insertedKey.
 	class filter.Class
-	// isModificationTime depends on the name. isReplacedBySyntax is true for one of [TableAnalysis.ReplacedColumns].
+	// isModificationTime depends on the name. isReplacedBySyntax is true for one of [TableAnalysis.ReplacedColumns],
+	// and for a column that only hidden code can replace.
 	isModificationTime bool
 	isReplacedBySyntax bool
 	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
@@ -49,7 +50,8 @@ type column struct {
 }
 
 func (r *Rule) newTable(root *catalog.Table) *table {
-	created := &table{Table: root, exemptions: r.Analysis.Tables[root.QualifiedName].Exemptions, rehearsed: r.Baseline.findTable(root)}
+	analysis := r.Analysis.Tables[root.QualifiedName]
+	created := &table{Table: root, exemptions: analysis.Exemptions, rehearsed: r.Baseline.findTable(root)}
 	created.insertedKeys = r.listRecordedKeys(root)
 	for _, name := range root.Key {
 		index := root.FindColumn(name)
@@ -62,7 +64,7 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 		}
 		protected := column{name: definition.Name, index: index, kind: getValueKind(definition), format: getValueFormat(r.catalog, definition), rehearsedIndex: -1}
 		protected.isModificationTime = protected.kind >= kindTimestampWithZone && isModificationTime(definition.Name)
-		protected.isReplacedBySyntax = slices.Contains(r.Analysis.Tables[root.QualifiedName].ReplacedColumns, definition.Name)
+		protected.isReplacedBySyntax = slices.Contains(analysis.ReplacedColumns, definition.Name) || !slices.Contains(analysis.ComparedColumns, definition.Name)
 		if created.hasRehearsedKey() {
 			protected.rehearsedIndex = slices.IndexFunc(created.rehearsed.Columns, func(stored ColumnBaseline) bool {
 				return stored.Name == protected.name && stored.Format == protected.format

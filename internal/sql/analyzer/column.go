@@ -37,6 +37,8 @@ type column struct {
 	versionName string
 	// fields has the columns of a record variable, if they are known.
 	fields *relation
+	// storedColumns has the output columns that INTO clauses and FOR loops have stored in a variable so far.
+	storedColumns []*column
 	// assignmentCount is the number of assignments to a variable in its whole body.
 	assignmentCount int
 	// typeText is the declared type of a variable, and text its value from foldText

@@ -27,6 +27,9 @@ func (a *analyzer) recordExemption(current *write, assigned *column, assignment 
 	if !env.isNested && update.IsExempt() {
 		current.exemptColumns = sliceset.Add(current.exemptColumns, assigned.attribute.Name)
 	}
+	if a.isComputedFrom(update.Value, assigned, env, map[string]bool{}) {
+		current.relativeColumns = sliceset.Add(current.relativeColumns, assigned.attribute.Name)
+	}
 	if !env.isNested && update.RequiresNull() {
 		current.filledColumns = sliceset.Add(current.filledColumns, assigned.attribute.Name)
 	}
@@ -159,22 +162,30 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)
 	})
 	exemptions := a.findExemptions()
+	relativeNames := map[string][]string{}
 	for _, current := range a.writes {
 		for _, table := range a.listWrittenTables(current) {
 			names := sliceset.Add(current.columns, a.listReassignedColumns(current, table)...)
 			var replacedNames []string
 			if current.operation == operationDelete {
 				names = table.ListColumnNames()
-			} else if !current.isNested {
+			} else if current.isNested {
+				replacedNames = sliceset.Subtract(current.assignedColumns, current.relativeColumns)
+			} else {
 				names = sliceset.Subtract(names, exemptions[statementTable{current.target.site.origins[0].Index, table.RootOID}].Columns)
 				replacedNames = sliceset.Subtract(current.assignedColumns, current.exemptColumns)
 			}
 			rootName := a.catalog.GetRoot(table.OID).QualifiedName
+			relativeNames[rootName] = sliceset.Add(relativeNames[rootName], a.listRelativeColumns(current, table)...)
 			analysis.Tables[rootName] = overwrite.TableAnalysis{
 				ComparedColumns: sliceset.Add(analysis.Tables[rootName].ComparedColumns, names...), Exemptions: map[int]overwrite.Exemption{},
 				ReplacedColumns: sliceset.Add(analysis.Tables[rootName].ReplacedColumns, replacedNames...),
 			}
 		}
+	}
+	for rootName, table := range analysis.Tables {
+		table.ReplacedColumns = sliceset.Add(table.ReplacedColumns, sliceset.Subtract(table.ComparedColumns, relativeNames[rootName])...)
+		analysis.Tables[rootName] = table
 	}
 	for key, exemption := range exemptions {
 		analysis.Tables[a.catalog.GetTable(key.rootOID).QualifiedName].Exemptions[key.statementIndex] = exemption

@@ -16,6 +16,11 @@ func (s *scope) assignVariables(fragment syntax.Fragment, output *relation) {
 	targets := fragment.ListTargets()
 	for position, target := range targets {
 		variable := s.variables[target]
+		if variable != nil && len(fragment.IntoTargets) == 1 {
+			variable.storedColumns = append(variable.storedColumns, output.columns...)
+		} else if variable != nil && len(fragment.IntoTargets) > 1 && position < len(output.columns) {
+			variable.storedColumns = append(variable.storedColumns, output.columns[position])
+		}
 		switch {
 		case variable == nil || variable.assignmentCount != 1 || output.hasUnknownWidth:
 		case isRecordType(variable.typeText) && len(fragment.IntoTargets) == 1:

@@ -34,6 +34,8 @@ type write struct {
 	exemptColumns []string
 	// filledColumns lists those of them whose old value the condition requires to be NULL.
 	filledColumns []string
+	// relativeColumns lists those of assignedColumns whose new value is computed from the old one, possibly through variables.
+	relativeColumns []string
 	// isNested is false if the write is in the text of a top-level statement.
 	isNested bool
 	// isMove is true for the delete and the insert by which an update moves a row to another partition.

@@ -1,0 +1,87 @@
+package analyzer
+
+// This file finds the assignments that compute a column from itself. They pass no check of the overwrite rule,
+// but only they can pass in a new row by the rehearsed amount.
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// isComputedFrom reports whether every branch of value has assigned as an operand, or a variable that is computed from that
+// column. isComputed has the result for each variable so far.
+func (a *analyzer) isComputedFrom(value *pg.Node, assigned *column, env environment, isComputed map[string]bool) bool {
+	isOldValue := func(reference *pg.ColumnRef) bool {
+		return env.scope.resolve(reference) == assigned || a.isVariableComputedFrom(syntax.GetNames(reference.Fields), assigned, env, isComputed)
+	}
+	return overwrite.Update{Value: value, IsOldValue: isOldValue, IsBuiltinCall: a.isLibraryCall}.IsRelative()
+}
+
+// isVariableComputedFrom is isComputedFrom for the variable or the field with these names.
+func (a *analyzer) isVariableComputedFrom(names []string, assigned *column, env environment, isComputed map[string]bool) bool {
+	variable := env.scope.findVariable(names[0])
+	if variable == nil || env.location.Body == nil {
+		return false
+	}
+	target := strings.Join(names, ".")
+	if result, isVisited := isComputed[target]; isVisited {
+		return result
+	}
+	result := slices.ContainsFunc(variable.storedColumns, func(stored *column) bool {
+		return stored.access != nil && stored.access.table.RootOID == assigned.access.table.RootOID && stored.attribute.Name == assigned.attribute.Name &&
+			(len(names) == 1 || stored.name == names[1])
+	})
+	isComputed[target] = result
+	for _, fragment := range env.location.Body.Fragments {
+		if fragment.Target != target {
+			continue
+		}
+		result = a.isComputedFrom(getSoleTarget(fragment.Node), assigned, env, isComputed)
+		isComputed[target] = result
+		if !result {
+			break
+		}
+	}
+	return result
+}
+
+// listRelativeColumns returns the columns of table that current, its cascade or its BEFORE triggers compute from themselves.
+func (a *analyzer) listRelativeColumns(current *write, table *tableDefinition) []string {
+	if current.target.kind == accessCascade {
+		return current.columns
+	}
+	names := slices.Clone(current.relativeColumns)
+	for _, name := range a.listReassignedColumns(current, table) {
+		if a.isIncrementedByTriggers(table, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isIncrementedByTriggers reports whether a BEFORE UPDATE trigger of table computes the column with this name from itself.
+// Other assignments do not count, because the same function often sets the first value of an inserted row.
+func (a *analyzer) isIncrementedByTriggers(table *tableDefinition, name string) (isIncremented bool) {
+	update := overwrite.Update{IsBuiltinCall: a.isLibraryCall, IsOldValue: func(reference *pg.ColumnRef) bool {
+		return slices.Contains([]string{"old." + name, "new." + name}, strings.Join(syntax.GetNames(reference.Fields), "."))
+	}}
+	for _, trigger := range table.Triggers {
+		if !trigger.firesOn(operationUpdate) || !trigger.isBeforeRow() {
+			continue
+		}
+		body := a.getTriggerBody(trigger)
+		if body == nil {
+			continue
+		}
+		for _, fragment := range body.Fragments {
+			update.Value = getSoleTarget(fragment.Node)
+			isIncremented = isIncremented || fragment.Target == "new."+name && update.IsRelative()
+		}
+	}
+	return isIncremented
+}
