@@ -16,7 +16,7 @@ The amount does not count if the result is the number that the rehearsal gave to
 
 ## Failed attempts
 
-The first fix tested only the result. A second model tester passed it with `CASE plan WHEN 'basic' THEN 105 ELSE 205 END`. That form still passes inside a function.
+The first fix tested only the result. A second model tester passed it with `CASE plan WHEN 'basic' THEN 105 ELSE 205 END`. That form then still passed inside a function: see [the third fix](overwrite-by-nested-constants.md).
 
 ## Cost
 

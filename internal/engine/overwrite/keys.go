@@ -22,6 +22,13 @@ type InsertAnalysis struct {
 	// GeneratedColumns lists the columns to which each gives a new value, and DefaultColumns those that each leaves to their default.
 	GeneratedColumns []string `json:"generated_columns,omitempty"`
 	DefaultColumns   []string `json:"default_columns,omitempty"`
+	Lookups          []Lookup `json:"lookups,omitempty"`
+	// IsSearched is true if a search of the table can precede an insert. SearchedRows covers the rows that those
+	// find in any execution. Only a rehearsal needs these fields.
+	IsSearched   bool          `json:"-"`
+	SearchedRows filter.Filter `json:"-"`
+	// MaySearchGeneratedKeys is true if such a search can be for a value that each execution generates anew.
+	MaySearchGeneratedKeys bool `json:"-"`
 }
 
 // KeyBaseline describes the values of one unique key at the rehearsal.
@@ -35,13 +42,17 @@ type KeyBaseline struct {
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// CoveredRows limits IsComplete to the keys that match it, if the landing can search for others.
+	CoveredRows filter.Filter `json:"covered_rows,omitzero"`
 	// Prefix, unless it is empty, is a text such that ExistingHashes identifies every row whose first column begins with it.
 	Prefix string `json:"prefix,omitempty"`
 	// Maximum, unless it is empty, is the greatest value of the first column in the other rows, in the canonical form of its class.
 	Maximum string `json:"maximum,omitempty"`
 }
 
-func (k *KeyBaseline) canRefuse() bool { return !k.IsComplete || len(k.ExistingHashes) > 0 }
+func (k *KeyBaseline) canRefuse() bool {
+	return !k.IsComplete || len(k.ExistingHashes) > 0 || !k.CoveredRows.IsAll()
+}
 
 // hashList has sorted hashes of keyHashBytes each.
 type hashList []byte
@@ -78,6 +89,8 @@ type insertedKey struct {
 	isExact bool
 	// hasDefault is true if its only column has a default, so that its value does not identify a row across executions.
 	hasDefault bool
+	// lookup is nil for the key of an index.
+	lookup *Lookup
 	// rehearsed is nil if the rule has no baseline.
 	rehearsed *KeyBaseline
 }
@@ -106,6 +119,9 @@ func (k *insertedKey) hashValues(values []value) (hash uint64, canCollide bool) 
 		canonical, isCanonical := k.columns[position].class.Canonicalize([]byte(cell.text))
 		if isCanonical {
 			cell.text = string(canonical)
+		}
+		if k.lookup != nil {
+			cell.text = foldLookupText(cell.text)
 		}
 		encoded = appendField(encoded, cell.text)
 	}
@@ -141,7 +157,7 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 			}
 		}
 	}
-	return keys
+	return append(keys, r.listLookupKeys(root)...)
 }
 
 func (r *Rule) newInsertedKey(root *catalog.Table, names []string, isWhole, isExact bool) insertedKey {
@@ -178,7 +194,7 @@ func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
 			key.rehearsed = rehearsed.findKey(key.format)
 		}
 		// Hidden code depended on no row of a table that the rehearsal did not use.
-		if r.Baseline != nil && key.rehearsed == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
+		if r.Baseline != nil && key.rehearsed == nil && key.lookup == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
 			key.rehearsed = &KeyBaseline{}
 		}
 		if r.Baseline == nil && r.mayRead(root) || key.rehearsed != nil && key.rehearsed.canRefuse() {
@@ -217,8 +233,9 @@ type keyRecord struct {
 	oldHashes      map[uint64]bool
 	insertedHashes []uint64
 	// insertedPrefix is the text with which the first column begins in all inserted rows.
-	insertedPrefix string
-	isTruncated    bool
+	insertedPrefix      string
+	firstInsertedValues []value
+	isTruncated         bool
 }
 
 func (k *keyRecord) clone() *keyRecord {
@@ -228,9 +245,11 @@ func (k *keyRecord) clone() *keyRecord {
 	return &copied
 }
 
-// addInsertedValue takes the hash of a key, and the text of its first column.
-func (k *keyRecord) addInsertedValue(hash uint64, text string) {
+// addInsertedValue takes the values of a key, and their hash.
+func (k *keyRecord) addInsertedValue(hash uint64, values []value) {
+	text := values[0].text
 	if len(k.insertedHashes) == 0 {
+		k.firstInsertedValues = values
 		k.insertedPrefix = strings.Clone(text)
 	}
 	for !strings.HasPrefix(text, k.insertedPrefix) {
@@ -279,9 +298,10 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 	}
 	for _, key := range root.insertedKeys {
 		record := r.getKeyRecord(root, key)
-		hash, canCollide := key.hashValues(key.selectValues(row))
-		if canCollide && !record.oldHashes[hash] && len(record.insertedHashes) < r.rule.Limits.KeyCount {
-			record.addInsertedValue(hash, row[key.columns[0].index].text)
+		values := key.selectValues(row)
+		hash, canCollide := key.hashValues(values)
+		if canCollide && (key.lookup != nil || !record.oldHashes[hash]) && len(record.insertedHashes) < r.rule.Limits.KeyCount {
+			record.addInsertedValue(hash, values)
 		}
 	}
 	return nil
@@ -289,7 +309,7 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 
 // findReinsertion returns nil unless a key of row, which a landing inserts into leaf, may be that of a row that someone has deleted.
 func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value) *violation {
-	var existingColumns, unknownColumns []column
+	var existingColumns, lookupColumns, unknownColumns []column
 	isRehearsedRow := false
 	for _, key := range root.insertedKeys {
 		values := key.selectValues(row)
@@ -299,22 +319,27 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 		case !canCollide || isAllowed || r.getKeyRecord(root, key).oldHashes[hash]:
 		case key.rehearsed.InsertedHashes.hasHash(hash):
 			isRehearsedRow = isRehearsedRow || key.isWhole && !key.hasDefault
+		case key.rehearsed.ExistingHashes.hasHash(hash) && key.lookup != nil:
+			lookupColumns = append(lookupColumns, key.columns...)
 		case key.rehearsed.ExistingHashes.hasHash(hash):
 			existingColumns = append(existingColumns, key.columns...)
-		case !key.rehearsed.IsComplete && !r.isNewKey(root, key, values):
+		case !(key.rehearsed.IsComplete && key.isMatch(key.rehearsed.CoveredRows, values)) && !r.isNewKey(root, key, values):
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
 	}
 	if isRehearsedRow { // Its other keys are generated.
 		unknownColumns = nil
+		lookupColumns = nil
 	}
-	columns := slices.Concat(existingColumns, unknownColumns)
+	columns := slices.Concat(existingColumns, lookupColumns, unknownColumns)
 	if len(columns) == 0 {
 		return nil
 	}
 	found := &violation{table: root, key: root.formatRowKey(row), columns: columns, current: row[columns[0].index], insertion: insertionOfUnknownKey}
 	if len(existingColumns) > 0 {
 		found.insertion = insertionOfDeletedKey
+	} else if len(lookupColumns) > 0 {
+		found.insertion = insertionOfFoundValues
 	}
 	return found
 }
@@ -348,6 +373,7 @@ type insertion int
 const (
 	insertionOfDeletedKey insertion = iota + 1
 	insertionOfUnknownKey
+	insertionOfFoundValues
 )
 
 func (v *violation) describeInsertion() string {
@@ -356,6 +382,10 @@ func (v *violation) describeInsertion() string {
 		if name := formatColumnName(keyColumn.name); !slices.Contains(names, name) {
 			names = append(names, name)
 		}
+	}
+	if v.insertion == insertionOfFoundValues {
+		return fmt.Sprintf("the change would insert a row into %s with the (%s) of a row that existed at the rehearsal, and that someone may have deleted or changed since",
+			v.table.QualifiedName, strings.Join(names, ", "))
 	}
 	action := fmt.Sprintf("the change would insert a row into %s whose key (%s)", v.table.QualifiedName, strings.Join(names, ", "))
 	if v.insertion == insertionOfDeletedKey {

@@ -56,55 +56,107 @@ type keySearch struct {
 	leafOIDs []uint32
 	rowLimit int64
 	keyLimit int
-	// readRows covers the rows that the change has read.
-	readRows filter.Filter
+	inserts  InsertAnalysis
+	// exactReadRows covers the rows that the change has read. readRows is a superset that tests only columns
+	// of keys, which have indexes, and keyReads has its part for each read.
+	exactReadRows filter.Filter
+	readRows      filter.Filter
+	keyReads      []filter.Filter
+}
+
+// countReadRowsSQL returns the number of rows that the transaction has read from the tables $1.
+const countReadRowsSQL = `SELECT coalesce(pg_catalog.sum(pg_catalog.pg_stat_get_xact_tuples_returned(oid) OPERATOR(pg_catalog.+) pg_catalog.pg_stat_get_xact_tuples_fetched(oid)), 0)::pg_catalog.int8
+	FROM (SELECT pg_catalog.unnest($1::pg_catalog.oid[]) UNION SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) ANY ($1)) relations (oid)`
+
+// countReadRows returns the work of the rehearsal, or 0 if no search precedes an insert with a key.
+func (r *Recorder) countReadRows(ctx context.Context, querier catalog.Querier, executed *footprint.Footprint) (rowCount int64, err error) {
+	isSearched := func(root *catalog.Table) bool {
+		return r.rule.Analysis.Inserts[root.QualifiedName].IsSearched && len(r.rule.listInsertedKeys(root)) > 0
+	}
+	if !slices.ContainsFunc(r.rule.catalog.Tables, isSearched) {
+		return 0, nil
+	}
+	var leafOIDs []uint32
+	for _, read := range executed.Reads {
+		if isReadOfChange(read) {
+			leafOIDs = append(leafOIDs, executed.Tables[read.Table].Leaves...)
+		}
+	}
+	err = querier.QueryRow(ctx, countReadRowsSQL, leafOIDs).Scan(&rowCount)
+	return rowCount, err
 }
 
 // AddKeys sets [TableBaseline.Keys] in baseline, the result of BuildBaseline. querier is in the transaction of
 // the rehearsal, whose footprint is executed, and which has made writeCount writes.
 func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baseline Baseline, executed *footprint.Footprint, writeCount int64) error {
+	readRowCount, err := r.countReadRows(ctx, querier, executed)
+	if err != nil {
+		return fmt.Errorf("count the rows that the rehearsal has read: %w", err)
+	}
 	builder := baselineBuilder{baseline: baseline}
 	for _, root := range r.rule.catalog.Tables {
-		_, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
+		inserts, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
 		if root.OID != root.RootOID || !hasVisibleInsert && !executed.ReadsTable(root.OID) {
 			continue
 		}
-		search := keySearch{querier: querier, root: root, rowLimit: minListedRows + listedRowsPerWrite*writeCount, keyLimit: r.rule.Limits.KeyCount, readRows: filter.None()}
+		search := keySearch{
+			querier: querier, root: root, inserts: inserts, rowLimit: minListedRows + listedRowsPerWrite*writeCount, keyLimit: r.rule.Limits.KeyCount, readRows: filter.None(),
+		}
+		if inserts.IsSearched {
+			search.rowLimit += min(listedRowsPerWrite*readRowCount, int64(search.keyLimit))
+		}
 		for _, leaf := range r.rule.catalog.ListLeaves(root.OID) {
 			search.leafOIDs = append(search.leafOIDs, leaf.OID)
 		}
 		keys := r.rule.listInsertedKeys(root)
 		if len(keys) > 0 && r.rule.mayRead(root) {
-			search.readRows = findReadRows(executed, root, keys)
+			search.setReadRows(executed, keys)
 		}
 		for _, key := range keys {
-			rehearsed := builder.getTable(r.getTable(root))
-			described, err := search.describeKey(ctx, key, r.getKeyRecord(r.getTable(root), key))
+			described, isKey, err := search.describeKeyOrLookup(ctx, key, r.getKeyRecord(r.getTable(root), key))
 			if err != nil {
 				return fmt.Errorf("list the keys of %s: %w", root.QualifiedName, err)
 			}
-			described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
-			rehearsed.Keys = append(rehearsed.Keys, described)
+			if isKey {
+				described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
+				rehearsed := builder.getTable(r.getTable(root))
+				rehearsed.Keys = append(rehearsed.Keys, described)
+			}
 		}
 	}
 	clear(r.keyRecords)
 	return nil
 }
 
-// findReadRows returns a superset of the rows of root that the change has read. It tests only columns of keys, which have indexes.
-func findReadRows(executed *footprint.Footprint, root *catalog.Table, keys []insertedKey) filter.Filter {
-	keyNames := slices.Concat(root.UniqueKeys...)
+func (s *keySearch) setReadRows(executed *footprint.Footprint, keys []insertedKey) {
+	keyNames := slices.Concat(s.root.UniqueKeys...)
 	for _, key := range keys {
-		keyNames = append(keyNames, key.listColumnNames()...)
-	}
-	isChange := func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange }
-	var filters []filter.Filter
-	for _, read := range executed.Reads {
-		if executed.Tables[read.Table].RootOID == root.OID && !read.IsLocked && (len(read.Origins) == 0 || slices.ContainsFunc(read.Origins, isChange)) {
-			filters = append(filters, read.Filter.Project(func(name string) bool { return slices.Contains(keyNames, name) }))
+		if key.lookup == nil {
+			keyNames = append(keyNames, key.listColumnNames()...)
 		}
 	}
-	return filter.Or(filters...)
+	var reads []filter.Filter
+	for _, read := range executed.Reads {
+		if executed.Tables[read.Table].RootOID == s.root.OID && isReadOfChange(read) {
+			reads = append(reads, read.Filter)
+			s.keyReads = append(s.keyReads, read.Filter.Project(func(name string) bool { return slices.Contains(keyNames, name) }))
+		}
+	}
+	s.exactReadRows = filter.Or(reads...).Project(func(name string) bool { return s.root.FindColumn(name) >= 0 })
+	s.readRows = filter.Or(s.keyReads...)
+}
+
+func isReadOfChange(read footprint.Read) bool {
+	isChange := func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange }
+	return !read.IsLocked && (len(read.Origins) == 0 || slices.ContainsFunc(read.Origins, isChange))
+}
+
+func (s *keySearch) describeKeyOrLookup(ctx context.Context, key insertedKey, record *keyRecord) (described KeyBaseline, isKey bool, err error) {
+	if key.lookup != nil {
+		return s.describeLookup(ctx, key, record)
+	}
+	described, err = s.describeKey(ctx, key, record)
+	return described, true, err
 }
 
 func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
@@ -114,8 +166,12 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	case err != nil || isListed || s.readRows.IsAll():
 	case s.readRows.IsNone():
 		isListed = true
+		described.CoveredRows = s.findCoveredRows(key, record)
 	default:
 		hashes, isListed, err = s.listHashes(ctx, key, s.readRows.FormatSQL())
+		if isListed {
+			described.CoveredRows = s.findCoveredRows(key, record)
+		}
 	}
 	if err == nil && !isListed && !record.isTruncated && key.isExact {
 		hashes, described.Prefix, err = s.listPrefixHashes(ctx, key, record.insertedPrefix)
@@ -126,7 +182,7 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	described.ExistingHashes = newHashList(slices.AppendSeq(hashes, maps.Keys(record.oldHashes)))
 	described.InsertedHashes = newHashList(record.insertedHashes)
 	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() || len(described.ExistingHashes) == 0)
-	if described.IsComplete || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
+	if described.IsComplete && described.CoveredRows.IsAll() || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
 		return described, nil
 	}
 	var text *string

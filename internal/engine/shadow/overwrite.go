@@ -158,11 +158,12 @@ func (u *unit) reviewOverwrite(refusal *model.Refusal, recorder *overwrite.Recor
 		}
 	}
 	isPartial := func(key catalog.ConflictKey) bool { return key.IsPartial }
+	canReleaseKey := t.writes.Deletes || len(t.ConflictKeys) > 1 || slices.ContainsFunc(t.ConflictKeys, isPartial) || rule.HasLookups(t.Table)
 	var cause string
 	switch {
 	case len(t.fragments) > 0 && recorder.RefusesDelete(t.QualifiedName): // Another batch can have the insert that makes this delete an update.
 		cause = "it deletes and inserts rows of " + t.QualifiedName
-	case len(t.fragments) > 0 && t.isModified() && (t.writes.Deletes || len(t.ConflictKeys) > 1 || slices.ContainsFunc(t.ConflictKeys, isPartial)) && recorder.RefusesInsert(t.QualifiedName):
+	case len(t.fragments) > 0 && t.isModified() && canReleaseKey && recorder.RefusesInsert(t.QualifiedName):
 		cause = "it can insert a key of " + t.QualifiedName + " that another of its writes releases"
 	case rule.HasPartitionDirective(t.Table):
 		cause = "pgland:overwrite names a partition of " + t.QualifiedName + ", which staging cannot tell from the others"

@@ -74,3 +74,15 @@ func TestRebuiltRowsAreNotDeletedKeys(t *testing.T) {
 	f.beforeAttempt = func() { f.write(`UPDATE customers SET risk = 0 WHERE id = 1`) }
 	f.requireLanded(f.newLanding(request))
 }
+
+func TestStagedInsertOfADeletedRowWithoutAUniqueKeyIsRefused(t *testing.T) {
+	const source = `INSERT INTO offers (customer_id) SELECT id FROM customers c WHERE NOT EXISTS (SELECT FROM offers WHERE customer_id = c.id)`
+	f := newFixture(t, `CREATE TABLE offers (id serial PRIMARY KEY, customer_id int); CREATE INDEX ON offers (customer_id);
+		INSERT INTO offers (customer_id) SELECT id FROM customers WHERE id % 2 = 1`)
+	request := f.submit(source)
+	f.beforeAttempt = func() { f.write(`DELETE FROM offers WHERE customer_id = 1`) }
+	_, err := f.finish(f.newLanding(request))
+	var refusal *model.Refusal
+	require.ErrorAs(t, err, &refusal)
+	require.Contains(t, refusal.Hint, "-- pgland:overwrite public.offers.customer_id")
+}

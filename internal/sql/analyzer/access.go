@@ -41,7 +41,11 @@ type access struct {
 	isFirst bool
 	// isImplicit is true if a policy or an ON CONFLICT clause reads the rows.
 	isImplicit bool
-	conjuncts  []*term
+	// isArbiter is true for the rows with which an insert with ON CONFLICT can collide.
+	isArbiter bool
+	// isOutputCompared is true in the subquery of IN, ANY, ALL or ARRAY, and in the right operand of EXCEPT.
+	isOutputCompared bool
+	conjuncts        []*term
 	// columns lists the columns whose values matter. A column that only an exact
 	// conjunct tests is not listed: the set of matching rows accounts for it.
 	columns []string
@@ -59,6 +63,8 @@ type access struct {
 	isPlainTarget, isUnwritten bool
 	// selectingColumns lists the columns that the conditions of FROM and WHERE read, which precede a row's lock.
 	selectingColumns []string
+	// joinedColumns lists the columns that the ON clause reads, for the target of MERGE.
+	joinedColumns []string
 	// isInline is true if the access is in the plan of the file's own statement.
 	isInline bool
 	// For a traced access: it returned no row; its columns also stand for those of other

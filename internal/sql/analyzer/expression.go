@@ -66,8 +66,12 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 		env.markOpaque(tooComplexReason)
 		return newOpenRelation(), env
 	}
+	accessCount := len(a.accesses)
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
 	a.subLinkOutputs[link] = output
+	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK && link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK {
+		a.markComparedOutputs(accessCount)
+	}
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll()
 	}

@@ -106,6 +106,7 @@ func (a *analyzer) analyzeConflictClause(conflict *pg.OnConflictClause, target *
 	if arbiter := target.base; arbiter != nil {
 		arbiter.hasInexactCondition = true
 		arbiter.isImplicit = true
+		arbiter.isArbiter = true
 		arbiter.isFirst = false
 		arbiter.conjuncts = []*term{findCollidingRows(arbiter, conflict.Infer, target, values)}
 	}

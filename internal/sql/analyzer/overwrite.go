@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/engine/overwrite"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -129,6 +130,7 @@ func (a *analyzer) findExemptions() map[statementTable]overwrite.Exemption {
 // describeInserts returns [overwrite.Analysis.Inserts].
 func (a *analyzer) describeInserts() map[string]overwrite.InsertAnalysis {
 	inserts := map[string]overwrite.InsertAnalysis{}
+	roots := map[string]*catalog.Table{}
 	for _, current := range a.writes {
 		if current.operation != operationInsert || current.isMove {
 			continue
@@ -140,6 +142,10 @@ func (a *analyzer) describeInserts() map[string]overwrite.InsertAnalysis {
 			shared.DefaultColumns = slices.DeleteFunc(shared.DefaultColumns, func(name string) bool { return !slices.Contains(earlier.DefaultColumns, name) })
 		}
 		inserts[name] = shared
+		roots[name] = a.catalog.GetRoot(current.target.table.OID)
+	}
+	for name, root := range roots {
+		inserts[name] = a.describeSearches(root, inserts[name])
 	}
 	return inserts
 }

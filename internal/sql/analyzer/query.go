@@ -130,7 +130,12 @@ func getSoleRelation(level *scope, items []*pg.Node) *access {
 }
 
 func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *relation {
-	left, right := a.analyzeSelect(query.Larg, env), a.analyzeSelect(query.Rarg, env)
+	left := a.analyzeSelect(query.Larg, env)
+	accessCount := len(a.accesses)
+	right := a.analyzeSelect(query.Rarg, env)
+	if query.Op == pg.SetOperation_SETOP_EXCEPT {
+		a.markComparedOutputs(accessCount)
+	}
 	left.markAll()
 	right.markAll()
 	output := &relation{hasUnknownWidth: left.hasUnknownWidth}

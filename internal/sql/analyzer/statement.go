@@ -165,6 +165,9 @@ func (a *analyzer) analyzeMerge(statement *pg.MergeStmt, env environment) *relat
 		}
 	}
 	a.applyCondition(statement.JoinCondition, restricted, env)
+	if target.base != nil {
+		target.base.joinedColumns = target.base.columns
+	}
 	for _, node := range statement.MergeWhenClauses {
 		clause, clauseEnv := node.GetMergeWhenClause(), env
 		if clause.MatchKind != pg.MergeMatchKind_MERGE_WHEN_MATCHED { // Only one side is visible.

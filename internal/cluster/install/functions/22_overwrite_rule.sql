@@ -48,6 +48,18 @@ EXCEPTION WHEN insufficient_privilege THEN
   RETURN NEXT NULL;
 END $$;
 
+-- True if the planner's cost for finding the rows of target that meet condition is at most half of row_limit. That allows a scan of about 20 times as many rows.
+CREATE OR REPLACE FUNCTION pgland.is_search_cheap(target oid, condition text, row_limit bigint) RETURNS boolean
+LANGUAGE plpgsql SET row_security = off SET jit = off AS $$
+DECLARE
+  plan json;
+BEGIN
+  EXECUTE format('EXPLAIN (FORMAT JSON) SELECT xmin FROM %s WHERE (%s)', pgland.format_own_rows_source(target), condition) INTO plan;
+  RETURN (plan -> 0 -> 'Plan' ->> 'Total Cost')::float8 <= row_limit / 2;
+EXCEPTION WHEN insufficient_privilege OR data_exception OR undefined_function THEN -- condition can be from code that never ran.
+  RETURN false;
+END $$;
+
 -- Returns the text of the greatest value of column_name, which an index begins with, in the rows that the current transaction has not written, or NULL.
 CREATE OR REPLACE FUNCTION pgland.find_greatest_unwritten_value(target oid, column_name text, OUT greatest_value text)
 LANGUAGE plpgsql SET row_security = off SET jit = off AS $$

@@ -3,6 +3,7 @@ package overwritetest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 )
 
@@ -139,7 +140,9 @@ func drawScenario(random *rand.Rand, plan Plan) scenario {
 }
 
 func (s *scenario) addStatement(assigned assignment, form statementForm, rows string) {
-	if s.table == "keyless_items" && strings.HasPrefix(form.template, insertTemplate) {
+	// An upsert needs a key. Without one, a row that the file deletes and inserts has no identity: see TestRebuiltRowWithoutAUniqueKeyIsNotInsertedAgain.
+	followsDelete := slices.ContainsFunc(s.statements, func(earlier statement) bool { return strings.HasPrefix(earlier.sql, "DELETE") })
+	if s.table == "keyless_items" && strings.HasPrefix(form.template, insertTemplate) && (followsDelete || strings.Contains(form.template, "ON CONFLICT")) {
 		form = PlainForms[0]
 	}
 	replacer := strings.NewReplacer("{table}", s.table, "{column}", assigned.column, "{value}", assigned.value, "{condition}", assigned.condition, "{rows}", rows)
@@ -148,7 +151,7 @@ func (s *scenario) addStatement(assigned assignment, form statementForm, rows st
 	if form.isTopLevel && assigned.hasConsent && !isAssignedByTrigger {
 		added.consentedColumn = assigned.column
 	}
-	if form.isTopLevel && !assigned.hasConsent && !strings.Contains(assigned.value, "i."+assigned.column) {
+	if added.consentedColumn == "" && !strings.Contains(assigned.value, "i."+assigned.column) {
 		added.constantColumn = assigned.column
 	}
 	s.statements = append(s.statements, added)

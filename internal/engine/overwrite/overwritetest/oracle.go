@@ -155,7 +155,7 @@ func (s *scenario) hasConsent(written cell, landing history) bool {
 	return true
 }
 
-// assignsConstant reports whether a top-level statement that does not read the cell has changed it.
+// assignsConstant reports whether a statement that does not read the cell has changed it.
 func (s *scenario) assignsConstant(written cell, landing history) bool {
 	for index, current := range s.statements {
 		if current.constantColumn == written.name && written.getValue(landing.snapshots[index]) != written.getValue(landing.snapshots[index+1]) {
