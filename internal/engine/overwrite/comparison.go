@@ -15,6 +15,8 @@ type comparison struct {
 	// untracked has the violations of the other rows.
 	untracked  violationSummary
 	duplicates map[duplicateKey]duplicateRows
+	// assignedKeys has the violations that a later write can withdraw.
+	assignedKeys map[keyValue]*violation
 	// summary is the last result of summarizeViolations, or nil if that is outdated.
 	summary violationSummary
 }
@@ -31,13 +33,16 @@ type duplicateKey struct {
 }
 
 func newComparison() comparison {
-	return comparison{uncomparedIndexes: map[int]bool{}, violations: map[int]*violation{}, untracked: violationSummary{}, duplicates: map[duplicateKey]duplicateRows{}}
+	return comparison{
+		uncomparedIndexes: map[int]bool{}, violations: map[int]*violation{}, untracked: violationSummary{},
+		duplicates: map[duplicateKey]duplicateRows{}, assignedKeys: map[keyValue]*violation{},
+	}
 }
 
 func (c *comparison) clone() comparison {
 	return comparison{
 		uncomparedIndexes: maps.Clone(c.uncomparedIndexes), violations: maps.Clone(c.violations),
-		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates), summary: c.summary,
+		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates), assignedKeys: maps.Clone(c.assignedKeys), summary: c.summary,
 	}
 }
 

@@ -23,6 +23,8 @@ type InsertAnalysis struct {
 	GeneratedColumns []string `json:"generated_columns,omitempty"`
 	DefaultColumns   []string `json:"default_columns,omitempty"`
 	Lookups          []Lookup `json:"lookups,omitempty"`
+	// IndexedRows has, by the result of [FormatColumnList], exactly the rows that the partial key with those columns covers. It omits a key if those are not known.
+	IndexedRows map[string]filter.Filter `json:"indexed_rows,omitempty"`
 	// IsSearched is true if a search of the table can precede an insert. SearchedRows covers the rows that those
 	// find in any execution. Only a rehearsal needs these fields.
 	IsSearched   bool          `json:"-"`
@@ -31,6 +33,9 @@ type InsertAnalysis struct {
 	MaySearchGeneratedKeys bool `json:"-"`
 }
 
+// FormatColumnList returns a text that identifies the columns of a key.
+func FormatColumnList(names []string) string { return fmt.Sprintf("%q", names) }
+
 // KeyBaseline describes the values of one unique key at the rehearsal.
 type KeyBaseline struct {
 	Columns []string `json:"columns"`
@@ -38,6 +43,8 @@ type KeyBaseline struct {
 	// ExistingHashes has values that rows had, and InsertedHashes values that the rehearsal inserted.
 	ExistingHashes hashList `json:"existing_hashes,omitempty"`
 	InsertedHashes hashList `json:"inserted_hashes,omitempty"`
+	// ReinsertedHashes has values that it inserted after a write of a row that had them, and that the key may not have covered.
+	ReinsertedHashes hashList `json:"reinserted_hashes,omitempty"`
 	// IsRead is true if the analysis shows both an insert into the table and a read of it.
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
@@ -89,6 +96,8 @@ type insertedKey struct {
 	isExact bool
 	// hasDefault is true if its only column has a default, so that its value does not identify a row across executions.
 	hasDefault bool
+	// indexedRows has exactly the rows that the key covers. It is nil if those are not known.
+	indexedRows *filter.Filter
 	// lookup is nil for the key of an index.
 	lookup *Lookup
 	// rehearsed is nil if the rule has no baseline.
@@ -146,6 +155,11 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 	}
 	addKey := func(names []string, isWhole, isExact bool) {
 		key := r.newInsertedKey(root, names, isWhole, isExact)
+		if rows, isKnown := r.Analysis.Inserts[root.QualifiedName].IndexedRows[FormatColumnList(names)]; isWhole {
+			key.indexedRows = new(filter.All())
+		} else if isKnown {
+			key.indexedRows = &rows
+		}
 		if len(names) > 0 && r.protectsKey(root, key) && !slices.ContainsFunc(keys, func(other insertedKey) bool { return other.format == key.format }) {
 			keys = append(keys, key)
 		}
@@ -229,9 +243,12 @@ type keyID struct {
 
 // keyRecord has the hashes of the values of one key in an execution's writes.
 type keyRecord struct {
-	// oldHashes is of the rows that it updated or deleted. Only a rehearsal has insertedHashes.
-	oldHashes      map[uint64]bool
-	insertedHashes []uint64
+	// oldHashes is of the rows that it updated or deleted. An entry is true if the key certainly covered such a row.
+	oldHashes map[uint64]bool
+	// Only a rehearsal has these. assignedHashes is of the values that it gave to a row without an insert of its own.
+	insertedHashes   []uint64
+	reinsertedHashes []uint64
+	assignedHashes   []uint64
 	// insertedPrefix is the text with which the first column begins in all inserted rows.
 	insertedPrefix      string
 	firstInsertedValues []value
@@ -242,7 +259,27 @@ func (k *keyRecord) clone() *keyRecord {
 	copied := *k
 	copied.oldHashes = maps.Clone(k.oldHashes)
 	copied.insertedHashes = slices.Clip(k.insertedHashes)
+	copied.reinsertedHashes = slices.Clip(k.reinsertedHashes)
+	copied.assignedHashes = slices.Clip(k.assignedHashes)
 	return &copied
+}
+
+// isReleased reports whether a landing has written the row that had this value of key, so that nobody else has deleted it.
+// If another row can have the same value, the rehearsal must have shown that such a write precedes the insert.
+func (k *keyRecord) isReleased(key insertedKey, hash uint64) bool {
+	wasCovered, isWritten := k.oldHashes[hash]
+	reinserted := key.rehearsed.ReinsertedHashes
+	return wasCovered || isWritten && (reinserted.hasHash(hash) || key.lookup != nil && len(reinserted) > 0)
+}
+
+// classifyHash adds a value that a rehearsal has given to a row to reinsertedHashes, or returns whether it belongs in insertedHashes.
+func (k *keyRecord) classifyHash(key insertedKey, hash uint64) (isInserted bool) {
+	wasCovered, isWritten := k.oldHashes[hash]
+	if isWritten && key.indexedRows == nil {
+		k.reinsertedHashes = append(k.reinsertedHashes, hash)
+		return key.lookup != nil
+	}
+	return !wasCovered
 }
 
 // addInsertedValue takes the values of a key, and their hash.
@@ -274,7 +311,12 @@ func (r *Recorder) recordOldKeys(root *table, row []value) {
 		if canCollide && len(record.oldHashes) >= r.rule.Limits.KeyCount {
 			record.isTruncated = true
 		} else if canCollide {
-			record.oldHashes[hash] = true
+			record.oldHashes[hash] = record.oldHashes[hash] || key.indexedRows != nil && isMatch(*key.indexedRows, root.ListColumnNames, row)
+		}
+		id := keyValue{keyID{root.OID, key.format}, hash}
+		if canCollide && r.comparison.assignedKeys[id] != nil && record.isReleased(key, hash) {
+			delete(r.comparison.assignedKeys, id)
+			r.comparison.summary = nil
 		}
 	}
 }
@@ -300,7 +342,7 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		record := r.getKeyRecord(root, key)
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
-		if canCollide && (key.lookup != nil || !record.oldHashes[hash]) && len(record.insertedHashes) < r.rule.Limits.KeyCount {
+		if canCollide && len(record.insertedHashes)+len(record.reinsertedHashes) < r.rule.Limits.KeyCount && record.classifyHash(key, hash) {
 			record.addInsertedValue(hash, values)
 		}
 	}
@@ -314,16 +356,15 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 	for _, key := range root.insertedKeys {
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
-		isAllowed := matchesAll(key.columns, func(keyColumn column) bool { return r.rule.hasDirective(leaf, keyColumn.name) })
 		switch {
-		case !canCollide || isAllowed || r.getKeyRecord(root, key).oldHashes[hash]:
+		case !canCollide || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash):
 		case key.rehearsed.InsertedHashes.hasHash(hash):
 			isRehearsedRow = isRehearsedRow || key.isWhole && !key.hasDefault
 		case key.rehearsed.ExistingHashes.hasHash(hash) && key.lookup != nil:
 			lookupColumns = append(lookupColumns, key.columns...)
 		case key.rehearsed.ExistingHashes.hasHash(hash):
 			existingColumns = append(existingColumns, key.columns...)
-		case !(key.rehearsed.IsComplete && key.isMatch(key.rehearsed.CoveredRows, values)) && !r.isNewKey(root, key, values):
+		case !(key.rehearsed.IsComplete && isMatch(key.rehearsed.CoveredRows, key.listColumnNames, values)) && !r.isNewKey(root, key, values):
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
 	}
@@ -342,6 +383,11 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 		found.insertion = insertionOfFoundValues
 	}
 	return found
+}
+
+// allowsKey reports whether directives allow each column of key in leaf.
+func (r *Recorder) allowsKey(leaf *catalog.Table, key insertedKey) bool {
+	return matchesAll(key.columns, func(keyColumn column) bool { return r.rule.hasDirective(leaf, keyColumn.name) })
 }
 
 // isNewKey reports whether values of key, whose baseline is incomplete, are later than the rehearsal.

@@ -55,7 +55,7 @@ func (s *keySearch) describeLookup(ctx context.Context, key insertedKey, record 
 	// The values of a row that the rehearsal has written and then inserted again pass, because shadow can have those writes in two batches.
 	described = KeyBaseline{
 		Columns: key.listColumnNames(), Format: key.format, IsComplete: true, InsertedHashes: newHashList(record.insertedHashes),
-		ExistingHashes: newHashList(slices.AppendSeq(slices.Clone(hashes), maps.Keys(record.oldHashes))),
+		ExistingHashes: newHashList(slices.AppendSeq(slices.Clone(hashes), maps.Keys(record.oldHashes))), ReinsertedHashes: newHashList(record.reinsertedHashes),
 	}
 	return described, described.canRefuse() && !slices.ContainsFunc(hashes, described.InsertedHashes.hasHash), err
 }
@@ -89,22 +89,23 @@ func (s *keySearch) findCoveredRows(key insertedKey, record *keyRecord) filter.F
 	switch {
 	case len(filters) == 0 && len(s.keyReads) > 0 || !key.isExact || !s.inserts.IsSearched || s.inserts.MaySearchGeneratedKeys:
 	case s.inserts.SearchedRows.Implies(covered): // No execution searches another key.
-	case record.firstInsertedValues != nil && !key.isMatch(covered, record.firstInsertedValues): // The file inserts keys without a search for them.
+	case record.firstInsertedValues != nil && !isMatch(covered, key.listColumnNames, record.firstInsertedValues): // The file inserts keys without a search for them.
 	default:
 		return covered
 	}
 	return filter.All()
 }
 
-// isMatch reports whether every row with these values of k is one of rows.
-func (k *insertedKey) isMatch(rows filter.Filter, values []value) bool {
+// isMatch reports whether every row that has these values, in the columns that listNames returns, is one of rows.
+func isMatch(rows filter.Filter, listNames func() []string, values []value) bool {
 	if rows.IsAll() {
 		return true
 	}
 	relation := &changefeed.Relation{}
 	var tuple changefeed.Tuple
-	for position, cell := range values {
-		relation.Columns = append(relation.Columns, changefeed.Column{Name: k.columns[position].name})
+	for position, name := range listNames() {
+		cell := values[position]
+		relation.Columns = append(relation.Columns, changefeed.Column{Name: name})
 		tuple = append(tuple, changefeed.Value{Kind: changefeed.ValueText, Text: []byte(cell.text)})
 		if cell.isNull {
 			tuple[position] = changefeed.Value{Kind: changefeed.ValueNull}

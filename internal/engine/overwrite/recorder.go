@@ -219,7 +219,9 @@ func (r *Recorder) parseWrite(write Write) (parsedChange, error) {
 	delete(r.lastDeletes, change.table.OID)
 	parsed, err := change.parseValues()
 	if err == nil && write.After != nil {
-		parsed.addReplacedColumns(change.table.exemptions[write.StatementIndex].Columns)
+		exemptNames := change.table.exemptions[write.StatementIndex].Columns
+		parsed.addReplacedColumns(exemptNames)
+		r.recordAssignedKeys(change.table, write.Table, parsed.oldValues, parsed.newValues, exemptNames)
 	}
 	return parsed, err
 }
@@ -262,6 +264,9 @@ func (r *Recorder) recordUntrackedWrite(write Write, hasUnknownOrigin bool) erro
 func (r *Recorder) applyWrite(changeIndex int, write Write) error {
 	if changeIndex == insertedRow {
 		delete(r.lastDeletes, write.Table.RootOID)
+		if err := r.recordUpdateOfInsertedRow(write); err != nil {
+			return err
+		}
 		return r.addVersion(changeIndex, write)
 	}
 	next, err := r.parseWrite(write)

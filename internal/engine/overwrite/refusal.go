@@ -72,6 +72,9 @@ func (r *Recorder) summarizeViolations() violationSummary {
 	for _, found := range r.comparison.violations {
 		summary.addViolation(found)
 	}
+	for _, found := range r.comparison.assignedKeys {
+		summary.addViolation(found)
+	}
 	r.comparison.summary = summary
 	return summary
 }

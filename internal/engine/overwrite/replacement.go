@@ -67,6 +67,7 @@ func (r *Recorder) recordInsert(write Write) error {
 		exemptNames = deleted.table.exemptions[write.StatementIndex].Columns
 	}
 	next.addReplacedColumns(exemptNames)
+	r.recordAssignedKeys(deleted.table, write.Table, next.oldValues, next.newValues, exemptNames)
 	r.extendChange(changeIndex, next)
 	return r.trackResult(changeIndex, next, write)
 }

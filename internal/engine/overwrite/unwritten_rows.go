@@ -180,7 +180,13 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 		return described, err
 	}
 	described.ExistingHashes = newHashList(slices.AppendSeq(hashes, maps.Keys(record.oldHashes)))
+	for _, hash := range record.assignedHashes {
+		if record.classifyHash(key, hash) {
+			record.insertedHashes = append(record.insertedHashes, hash)
+		}
+	}
 	described.InsertedHashes = newHashList(record.insertedHashes)
+	described.ReinsertedHashes = newHashList(record.reinsertedHashes)
 	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() || len(described.ExistingHashes) == 0)
 	if described.IsComplete && described.CoveredRows.IsAll() || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
 		return described, nil

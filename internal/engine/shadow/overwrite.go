@@ -23,7 +23,7 @@ func (p *plan) comparesWrites(t *table) bool {
 
 // formatComparedWrites returns a query for the writes of a batch that the overwrite rule needs, or "". It has the table,
 // the position, the old and the new row, whether the write is the row's first, and whether the live row precedes the submission.
-// For an insert, the last column says whether it replaces a live row. A repaired key without a live row has neither row.
+// For an insert that can replace a live row, a last column says which unique keys such a row has. A repaired key without a live row has neither row.
 func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
 	queries := []string{p.formatComparedUpdates(u, isRange)}
 	for _, added := range u.fragments {
@@ -32,7 +32,7 @@ func (p *plan) formatComparedWrites(u *unit, isRange bool) string {
 		}
 	}
 	if !isRange && u.isMirrored() && p.reinsertsRows(u.table) {
-		queries = append(queries, u.table.expand(`SELECT %d::oid, 1, NULL::text, NULL::text, true, false FROM {keys} k WHERE NOT EXISTS (%s)`,
+		queries = append(queries, u.table.expand(`SELECT %d::oid, 1, NULL::text, NULL::text, true, false, NULL::bool[] FROM {keys} k WHERE NOT EXISTS (%s)`,
 			u.table.OID, u.table.formatRowSearch("true", "t", "k")))
 	}
 	return strings.Join(slices.DeleteFunc(queries, func(query string) bool { return query == "" }), " UNION ALL ")
@@ -47,14 +47,14 @@ func (p *plan) reinsertsRows(t *table) bool {
 // formatComparedInserts is formatComparedWrites for the rows of added.
 func (p *plan) formatComparedInserts(added *fragment) string {
 	t := added.table
-	liveRowTests := []string{"false"}
+	var liveRowTests []string
 	for _, key := range t.UniqueKeys {
 		if p.reinsertsRows(t) {
 			liveRowTests = append(liveRowTests, fmt.Sprintf(`EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0)`, t.QualifiedName, joinColumns("t", key), joinColumns("s", key)))
 		}
 	}
-	return fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, pgland.format_record(ROW(%s))::text, true, %s FROM %s s`,
-		t.OID, added.lastPosition, joinColumns("s", t.ListColumnNames()), strings.Join(liveRowTests, " OR "), added.getName(workspace{schema: temporarySchema}))
+	return fmt.Sprintf(`SELECT %d::oid, %d, NULL::text, pgland.format_record(ROW(%s))::text, true, false, ARRAY[%s]::bool[] FROM %s s`,
+		t.OID, added.lastPosition, joinColumns("s", t.ListColumnNames()), strings.Join(liveRowTests, ", "), added.getName(workspace{schema: temporarySchema}))
 }
 
 // formatComparedUpdates is formatComparedWrites for the updates and deletes.
@@ -73,7 +73,7 @@ func (p *plan) formatComparedUpdates(u *unit, isRange bool) string {
 		condition = "NOT " + isUnchanged
 		isUnchanged = "false"
 	}
-	return fmt.Sprintf(`SELECT table_oid, statement_position, old_row, new_row, is_original, is_original AND is_unchanged
+	return fmt.Sprintf(`SELECT table_oid, statement_position, old_row, new_row, is_original, is_original AND is_unchanged, NULL::bool[]
 		FROM %s q (table_oid, statement_position, old_row, new_row, is_original, is_unchanged)`, p.formatOwnWrites(t, isUnchanged, condition))
 }
 
@@ -122,7 +122,8 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 			var write overwrite.Write
 			var tableOID uint32
 			var position int
-			_, err := pgx.ForEachRow(rows, []any{&tableOID, &position, &write.Before, &write.After, &write.IsOriginal, &write.IsUnchanged}, func() error {
+			var isKeyLive []bool
+			_, err := pgx.ForEachRow(rows, []any{&tableOID, &position, &write.Before, &write.After, &write.IsOriginal, &write.IsUnchanged, &isKeyLive}, func() error {
 				write.Table = b.job.program.Catalog.GetTable(tableOID)
 				write.StatementIndex = b.job.statementIndexes[position-1]
 				switch {
@@ -130,8 +131,8 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 					declination := newDeclination("it deletes and inserts rows of %s, and someone has deleted a row of that table meanwhile", write.Table.QualifiedName)
 					declination.Hint = "To land it regardless, add `" + overwrite.FormatDirective(write.Table.QualifiedName, "") + "`."
 					return declination
-				case write.Before == nil && write.IsUnchanged && !b.job.progress.isLongCopy: // A long copy does not repair every deleted key.
-					return nil
+				case slices.Contains(isKeyLive, true) && !b.job.progress.isLongCopy: // A long copy does not repair every deleted key.
+					return recorder.RecordReplacement(write, isKeyLive)
 				}
 				return record(write)
 			})

@@ -86,3 +86,20 @@ func TestStagedInsertOfADeletedRowWithoutAUniqueKeyIsRefused(t *testing.T) {
 	require.ErrorAs(t, err, &refusal)
 	require.Contains(t, refusal.Hint, "-- pgland:overwrite public.offers.customer_id")
 }
+
+func TestStagedReplacementCannotRestoreAnotherDeletedKey(t *testing.T) {
+	const source = `DELETE FROM offers; INSERT INTO offers SELECT id, CASE id WHEN 1 THEN 20 ELSE id END FROM customers WHERE id < 20`
+	for customerSQL, isRefused := range map[string]bool{`DELETE FROM offers WHERE id = 20`: true, `UPDATE customers SET risk = 0 WHERE id = 1`: false} {
+		t.Run(customerSQL, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE offers (id int PRIMARY KEY, code int UNIQUE); INSERT INTO offers SELECT id, id FROM customers WHERE id <= 20`)
+			request := f.submit(source)
+			f.write(customerSQL)
+			_, err := f.finish(f.newLanding(request))
+			if isRefused {
+				require.ErrorContains(t, err, "someone has deleted")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -8,8 +8,8 @@ import (
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
-	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
+	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
 // maxLookups limits [overwrite.InsertAnalysis.Lookups].
@@ -22,24 +22,17 @@ func (a *analyzer) markComparedOutputs(firstIndex int) {
 	}
 }
 
-// listChangeIndexes returns the top-level statements that can run s, also through a trigger.
-func (s *site) listChangeIndexes() (indexes []int) {
-	for _, origin := range s.origins {
-		if origin.Part == footprint.PartChange {
-			indexes = append(indexes, origin.Index)
-		}
-	}
-	return indexes
-}
-
 // listScansBeforeInserts returns the scans of root whose result can decide what the file inserts into it.
 func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access) {
 	var insertIndexes []int
+	hasInsertInTrigger := false
 	for _, insert := range a.writeSets[root.OID].inserts {
-		insertIndexes = sliceset.Add(insertIndexes, insert.target.site.listChangeIndexes()...)
+		insertIndexes = sliceset.Add(insertIndexes, listChangeIndexes(insert.target.site)...)
+		hasInsertInTrigger = hasInsertInTrigger || insert.target.site.runsInTrigger
 	}
 	for _, current := range a.accesses {
-		if current.kind != accessScan || current.table.RootOID != root.OID {
+		canDecideInsert := current.site.runsInStatement || current.site.isBeforeTrigger || hasInsertInTrigger
+		if current.kind != accessScan || current.table.RootOID != root.OID || !canDecideInsert {
 			continue
 		}
 		// Only the RETURNING list of a top-level UPDATE or DELETE shows whether it found a row.
@@ -47,7 +40,7 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 		precedesInsert := func(scanIndex int) bool {
 			return slices.ContainsFunc(insertIndexes, func(index int) bool { return index == scanIndex || index > scanIndex && !isTopLevelTarget })
 		}
-		if slices.ContainsFunc(current.site.listChangeIndexes(), precedesInsert) {
+		if slices.ContainsFunc(listChangeIndexes(current.site), precedesInsert) {
 			scans = append(scans, current)
 		}
 	}
@@ -72,6 +65,7 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 			inserts.Lookups = append(inserts.Lookups, overwrite.Lookup{Columns: columns, Rows: rows})
 		}
 	}
+	inserts.IndexedRows = a.findIndexedRows(root)
 	inserts.SearchedRows = filter.Or(searchedRows...)
 	inserts.IsSearched = len(scans) > 0
 	inserts.MaySearchGeneratedKeys = a.generatesValues() && slices.ContainsFunc(scans, a.canSearchWrittenValues)
@@ -114,4 +108,40 @@ func (a *analyzer) canSearchWrittenValues(scan *access) bool {
 		isFound = isFound || comparison.written != nil || comparison.source != nil && len(a.inserts[comparison.source.access.table.RootOID]) > 0
 	})
 	return isFound
+}
+
+// findIndexedRows returns [overwrite.InsertAnalysis.IndexedRows] of root.
+func (a *analyzer) findIndexedRows(root *catalog.Table) map[string]filter.Filter {
+	table := a.schema.getTable(root.OID)
+	indexedRows := map[string]filter.Filter{}
+	for _, key := range root.ConflictKeys {
+		if !key.IsPartial || table == nil {
+			continue
+		}
+		var predicates []string
+		for _, index := range table.UniqueIndexes {
+			if sliceset.ContainsAll(key.Columns, index.Columns) && (index.HasExpressions || sliceset.ContainsAll(index.Columns, key.Columns)) {
+				predicates = sliceset.Add(predicates, index.Predicate)
+			}
+		}
+		if len(predicates) != 1 {
+			continue
+		}
+		if rows, isExact := a.translatePredicate(table, predicates[0]); isExact {
+			indexedRows[overwrite.FormatColumnList(key.Columns)] = rows
+		}
+	}
+	return indexedRows
+}
+
+// translatePredicate returns the rows of an index of table with this predicate, which can be empty.
+func (a *analyzer) translatePredicate(table *tableDefinition, predicate string) (rows filter.Filter, isExact bool) {
+	if predicate == "" {
+		return filter.All(), true
+	}
+	indexed := &access{kind: accessScan, table: table, site: &site{}}
+	opened := newTableRelation(indexed)
+	t := translator{analyzer: a, env: environment{site: indexed.site, scope: newItemScope(opened)}, restricted: opened.columns, target: indexed}
+	condition := t.translate(syntax.ParseExpression(predicate), false)
+	return condition.resolve(resolveNoValues), condition.isFullyExact() && !condition.hasQueries()
 }

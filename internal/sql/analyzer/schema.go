@@ -198,6 +198,8 @@ type uniqueIndex struct {
 	ExpressionColumns []string `json:"expression_columns"`
 	HasCustomEquality bool     `json:"has_custom_equality"`
 	IsDeferrable      bool     `json:"is_deferrable"`
+	HasExpressions    bool     `json:"has_expressions"`
+	Predicate         string   `json:"predicate"`
 }
 
 type functionDefinition struct {

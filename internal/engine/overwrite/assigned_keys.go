@@ -1,0 +1,78 @@
+package overwrite
+
+// This file extends the rule for deleted keys to the keys that a file with an insert gives to a row in another way:
+// by an update, or by an insert that replaces a deleted row with another key in common.
+
+import (
+	"slices"
+
+	"github.com/pgland/pgland/internal/sql/catalog"
+)
+
+// keyValue identifies one value of one key.
+type keyValue struct {
+	keyID
+	hash uint64
+}
+
+// recordAssignedKeys takes a write that changes a row of leaf from oldValues to newValues. It ignores changes of exemptNames.
+func (r *Recorder) recordAssignedKeys(root *table, leaf *catalog.Table, oldValues, newValues []value, exemptNames []string) {
+	for _, key := range root.insertedKeys {
+		isAssigned := slices.ContainsFunc(key.columns, func(keyColumn column) bool {
+			return oldValues[keyColumn.index] != newValues[keyColumn.index] && !slices.Contains(exemptNames, keyColumn.name)
+		})
+		if isAssigned && key.lookup == nil {
+			r.recordAssignedKey(root, leaf, key, newValues)
+		}
+	}
+}
+
+// recordAssignedKey makes a listed value of key in row a violation, until the execution writes the row that had it.
+func (r *Recorder) recordAssignedKey(root *table, leaf *catalog.Table, key insertedKey, row []value) {
+	values := key.selectValues(row)
+	hash, _ := key.hashValues(values)
+	record := r.getKeyRecord(root, key)
+	switch {
+	case slices.ContainsFunc(values, func(cell value) bool { return cell.isNull }):
+	case r.rule.Baseline == nil:
+		if !key.isWhole && len(record.assignedHashes) < r.rule.Limits.KeyCount {
+			record.assignedHashes = append(record.assignedHashes, hash)
+		}
+	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(hash) && !record.isReleased(key, hash) && !r.allowsKey(leaf, key):
+		r.comparison.assignedKeys[keyValue{keyID{root.OID, key.format}, hash}] = &violation{
+			table: root, key: root.formatRowKey(row), columns: key.columns, current: values[0], insertion: insertionOfDeletedKey,
+		}
+		r.comparison.summary = nil
+	}
+}
+
+// recordUpdateOfInsertedRow takes an update of a row that the execution has inserted.
+func (r *Recorder) recordUpdateOfInsertedRow(write Write) error {
+	root := r.getTable(write.Table)
+	if write.After == nil || len(root.insertedKeys) == 0 {
+		return nil
+	}
+	change, err := rowChange{table: root, before: version{write.Table, *write.Before}, after: version{write.Table, *write.After}}.parseValues()
+	if err == nil {
+		r.recordAssignedKeys(root, write.Table, change.oldValues, change.newValues, nil)
+	}
+	return err
+}
+
+// RecordReplacement takes an insert that replaces a row whose delete this recorder may not receive.
+// isKeyLive says, for each of the table's UniqueKeys, whether a row had the inserted value before the execution.
+func (r *Recorder) RecordReplacement(insert Write, isKeyLive []bool) error {
+	root := r.getTable(insert.Table)
+	for _, key := range root.insertedKeys {
+		index := slices.IndexFunc(root.UniqueKeys, func(names []string) bool { return slices.Equal(names, key.listColumnNames()) })
+		if index < 0 || isKeyLive[index] || !key.isWhole {
+			continue
+		}
+		row, err := root.parseVersion(version{insert.Table, *insert.After})
+		if err != nil {
+			return err
+		}
+		r.recordAssignedKey(root, insert.Table, key, row)
+	}
+	return nil
+}
