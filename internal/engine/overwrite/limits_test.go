@@ -1,6 +1,7 @@
 package overwrite_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"runtime"
@@ -28,6 +29,11 @@ func TestRuleMissesNothingBeyondItsLimits(t *testing.T) {
 		program.Overwrites.Limits = limits
 		baseline, err := f.Execute(program, 0).Overwrites.BuildBaseline()
 		require.NoError(t, err)
+		// BuildBaseline lists no key. A unique key then counts as unknown, but that of a search exists only with its list.
+		if listed := rehearsed.Evidence.Baseline["public.keyless_items"]; listed != nil {
+			baseline["public.keyless_items"] = cmp.Or(baseline["public.keyless_items"], listed)
+			baseline["public.keyless_items"].Keys = listed.Keys
+		}
 		current.CommitCustomerWrites()
 		program = f.BindLanding(rehearsed, baseline, current.OldestRunningXID)
 		program.Overwrites.Limits = limits
