@@ -12,7 +12,7 @@ import (
 )
 
 // VerifyApplicationName returns a *model.Refusal if the file has a SET application_name, which is
-// ignored, and it or code that it can invoke reads that setting. objectOIDs is as for VerifyInnerCommit.
+// ignored, and it or code that it can invoke reads that setting. objectOIDs has the relations and functions that it can use, and is nil if that is any.
 func (p *Program) VerifyApplicationName(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) error {
 	if p.File.ApplicationNameLine == 0 {
 		return nil

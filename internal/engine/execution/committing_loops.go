@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -26,32 +27,50 @@ const loopCodeQuery = `
 	  UNION ALL SELECT pg_catalog.pg_get_expr(polqual, polrelid) FROM pg_catalog.pg_policy WHERE polrelid = c.oid AND polname <> 'pgland_runner') definitions (code)
 	WHERE c.oid >= 16384 AND pg_catalog.lower(relname) = ANY ($1::text[]) AND code IS NOT NULL`
 
-// verifyCommittingLoops returns a *model.Refusal if the query of a loop with a COMMIT can call a volatile function of the application.
-func (p *Program) verifyCommittingLoops(ctx context.Context, connection *pgx.Conn) error {
+// verifyCommittingLoops returns a *model.Refusal if the query of a loop with a COMMIT can call a volatile function of the application,
+// or locks rows that the loop can write before it fetches them.
+func (p *Program) verifyCommittingLoops(ctx context.Context, connection *pgx.Conn, executed *footprint.Footprint) error {
 	for _, loop := range p.File.CommittingLoops {
-		name, err := p.findVolatileFunction(ctx, connection, loop.Words)
+		query, err := p.describeLoopQuery(ctx, connection, loop.Words)
 		if err != nil {
 			return fmt.Errorf("read the code that the loop of line %d can invoke: %w", loop.Line, err)
 		}
-		if name != "" {
+		if name := query.volatileName; name != "" {
 			return &model.Refusal{
 				Reason: model.ReasonUnsupported, Line: loop.Line,
 				Message: fmt.Sprintf("COMMIT would read the remaining rows of the loop's query, but the whole proposal is one transaction, in which the volatile function %s would see the loop's writes", name),
 				Hint:    "Declare the function STABLE, or first store the query's rows in a temporary table.",
 			}
 		}
+		isNamed := func(name string) bool { return slices.Contains(query.words, name) }
+		if query.hasLockingClause && (executed.IsOpaque || slices.ContainsFunc(executed.TablesWrittenAhead, isNamed)) {
+			return &model.Refusal{
+				Reason: model.ReasonUnsupported, Line: loop.Line,
+				Message: "COMMIT would read the remaining rows of the loop's query, but the whole proposal is one transaction, in which its locking clause would skip a row that the loop has written before it fetches it",
+				Hint:    "Delete FOR UPDATE or FOR SHARE from the loop's query, because a proposal has the result that it would have alone. Or select from one table, and write only the current row by its key.",
+			}
+		}
 	}
 	return nil
 }
 
-// findVolatileFunction follows words through functions, views and policies, also the file's temporary ones. It returns "" if they reach none.
-func (p *Program) findVolatileFunction(ctx context.Context, connection *pgx.Conn, words []string) (string, error) {
+// loopQuery describes the query of a loop, with the code that it can invoke.
+type loopQuery struct {
+	// volatileName is empty, or that of a volatile function. The other fields are then incomplete.
+	volatileName     string
+	hasLockingClause bool
+	words            []string
+}
+
+// describeLoopQuery follows words through functions, views and policies, also the file's temporary ones.
+func (p *Program) describeLoopQuery(ctx context.Context, connection *pgx.Conn, words []string) (loopQuery, error) {
+	isLocking := hasLockingClause(words)
 	for visitedCount := 0; visitedCount < len(words); {
 		visitedCount = len(words)
 		rows, _ := connection.Query(ctx, loopCodeQuery, words)
 		codes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[invokedCode])
 		if err != nil {
-			return "", err
+			return loopQuery{}, err
 		}
 		for _, definition := range p.File.ListTemporaryCode() {
 			if slices.Contains(words, strings.ToLower(definition.Name)) {
@@ -64,14 +83,26 @@ func (p *Program) findVolatileFunction(ctx context.Context, connection *pgx.Conn
 		}
 		for _, code := range codes {
 			if code.Owner != "" {
-				return code.Owner, nil
+				return loopQuery{volatileName: code.Owner}, nil
 			}
-			for _, word := range proposal.ListCodeWords(code.Text).ListWords() {
+			codeWords := proposal.ListCodeWords(code.Text).ListWords()
+			isLocking = isLocking || hasLockingClause(codeWords)
+			for _, word := range codeWords {
 				if !slices.Contains(words, word) {
 					words = append(slices.Clip(words), word)
 				}
 			}
 		}
 	}
-	return "", nil
+	return loopQuery{hasLockingClause: isLocking, words: words}, nil
+}
+
+// hasLockingClause reports whether words has FOR UPDATE, FOR NO KEY UPDATE, FOR SHARE or FOR KEY SHARE.
+func hasLockingClause(words []string) bool {
+	for index := 1; index < len(words); index++ {
+		if (words[index] == "update" || words[index] == "share") && (words[index-1] == "for" || words[index-1] == "key") {
+			return true
+		}
+	}
+	return false
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/model"
 )
@@ -71,12 +72,13 @@ func ListStoredCode(ctx context.Context, connection *pgx.Conn, objectOIDs []uint
 }
 
 // VerifyInnerCommit returns a *model.Refusal if the file has a COMMIT before the end of its change, and ignoring
-// that can change the result. objectOIDs has the relations and functions that it can use, and is nil if that is any.
-func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, objectOIDs []uint32) error {
+// that can change the result. executed is the footprint of the file.
+func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, executed *footprint.Footprint) error {
 	if p.File.InnerCommitLine == 0 {
 		return nil
 	}
-	err := p.verifyCommittingLoops(ctx, connection)
+	objectOIDs := executed.SchemaObjects
+	err := p.verifyCommittingLoops(ctx, connection, executed)
 	if err != nil {
 		return err
 	}

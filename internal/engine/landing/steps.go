@@ -145,6 +145,12 @@ func (s *step) setRewrite(rewrite rehearsal.Rewrite, tables *catalog.Catalog, us
 		s.rejectView("the change feed does not cover " + uncovered.QualifiedName)
 		rewrite = s.rewrite
 	}
+	for _, input := range tree.ListInputs() {
+		if input.Kind == relational.InputTable && input.HasMoneyKey() {
+			s.rejectView("the change feed identifies the rows of " + input.Name + " by a money value, whose text depends on lc_monetary")
+			rewrite = s.rewrite
+		}
+	}
 	if name := rewrite.Analysis.FoldableFunction; name != "" {
 		s.rejectView("the function " + name + " reads a table in IMMUTABLE code")
 		rewrite = s.rewrite

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -171,6 +172,35 @@ func TestSlowStatementKeepsTheDomainOfAnArgument(t *testing.T) {
 				CREATE FUNCTION describe_any(anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN describe($1); END';`)
 			f.requireLanded(f.prepareSlowSearch(`UPDATE accounts a SET status = status || ' ' || (` + test.valueSQL + `) FROM prices p WHERE p.id = a.id`))
 			assert.Equal(t, "open "+test.expected, f.queryText(`SELECT status FROM accounts WHERE id = 1`))
+		})
+	}
+}
+
+// The change feed prints a key under its own settings, and the proposal's session reads that text.
+func TestViewFollowsAKeyWhoseTextDependsOnASetting(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		keyType, keySQL, setting string
+		hasView                  bool
+	}{
+		"interval":  {"interval", `make_interval(days => -n, hours => 2 * (n % 2) - 1)`, `IntervalStyle = sql_standard`, true},
+		"regclass":  {"regclass", `'public.accounts'`, `search_path = tenant, public`, true},
+		"money":     {"money", `n`, `lc_monetary = 'es_CL.UTF-8'`, false},
+		"composite": {"price", `ROW(ARRAY[n::money])::price`, `lc_monetary = 'es_CL.UTF-8'`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fmt.Sprintf(`CREATE SCHEMA tenant; CREATE TABLE tenant.accounts (); CREATE TYPE price AS (amounts money[]);
+				CREATE TABLE readings (id %s, number int, amount int NOT NULL, PRIMARY KEY (id, number));
+				INSERT INTO readings SELECT %s, n, 1 FROM generate_series(1, 30) n;`, test.keyType, test.keySQL))
+			// Without that locale, the test shows only that the view is not used.
+			f.Exec(t, `DO $$ BEGIN ALTER ROLE `+installtest.AppRole+` IN DATABASE `+f.Name+` SET `+test.setting+`; EXCEPTION WHEN invalid_parameter_value THEN END $$`)
+			current := f.lander.NewLanding(f.prepareSlowSearch(`INSERT INTO notes SELECT number, '' FROM readings WHERE amount > 1 OR number = 9`))
+			defer current.Close(t.Context())
+			f.beforeFence = func() { f.write(`UPDATE readings SET amount = 2 WHERE number IN (7, 8)`) }
+			_, err := f.attemptUntilVerdict(current)
+			require.NoError(t, err)
+			assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM notes WHERE account_id IN (7, 8)`))
+			assert.Equal(t, test.hasView, current.HasView(0))
 		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 // verifyTranslation returns a *model.Refusal if a statement that the parser has omitted or
 // rewritten can change the result, under the schema of connection.
 func verifyTranslation(ctx context.Context, connection *pgx.Conn, program *execution.Program, executed *footprint.Footprint) error {
-	return cmp.Or(program.VerifyInnerCommit(ctx, connection, executed.SchemaObjects), program.VerifyCopyViews(ctx, connection),
+	return cmp.Or(program.VerifyInnerCommit(ctx, connection, executed), program.VerifyCopyViews(ctx, connection),
 		program.VerifyApplicationName(ctx, connection, executed.SchemaObjects), verifyOmittedSavepoint(program.File.SavepointLine, executed),
 		verifyTriggerSwitchScopes(program, executed))
 }

@@ -35,6 +35,8 @@ type access struct {
 	hasLockingClause bool
 	// mayLockRows is hasLockingClause without the tables that the lists after OF omit.
 	mayLockRows bool
+	// isSoleRelation is true for the only FROM item of a whole statement in procedural code.
+	isSoleRelation bool
 	// isNested is true in a function, a trigger or a DO block.
 	isNested bool
 	// isFirst is true if its snapshot precedes all writes of its statement to the table.

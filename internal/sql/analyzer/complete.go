@@ -75,15 +75,16 @@ func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenR
 	c := &completion{
 		Analysis: a, written: written, writtenValues: map[string][]string{}, remainingBytes: filterBytes,
 		result: &footprint.Footprint{
-			Tables:           map[uint32]footprint.Table{},
-			DefinesSettings:  a.definesSettings || a.IsOpaque(),
-			ChangesSettings:  a.changesAnySetting || a.IsOpaque(),
-			Uses:             a.uses,
-			IsOpaque:         a.IsOpaque(),
-			UntrackedReads:   a.untrackedReads,
-			ChangesMeaning:   a.ChangesMeaning(),
-			CallsLastval:     a.callsLastval,
-			UsesSessionState: a.usesSessionState || a.IsOpaque(),
+			Tables:             map[uint32]footprint.Table{},
+			DefinesSettings:    a.definesSettings || a.IsOpaque(),
+			ChangesSettings:    a.changesAnySetting || a.IsOpaque(),
+			Uses:               a.uses,
+			IsOpaque:           a.IsOpaque(),
+			UntrackedReads:     a.untrackedReads,
+			ChangesMeaning:     a.ChangesMeaning(),
+			CallsLastval:       a.callsLastval,
+			TablesWrittenAhead: a.listTablesWrittenAhead(),
+			UsesSessionState:   a.usesSessionState || a.IsOpaque(),
 		},
 	}
 	for _, planned := range a.reads {

@@ -111,6 +111,9 @@ func isCoveredByLockingClause(source *access, query *pg.SelectStmt, level *scope
 // recordRowLocks notes that query locks all the rows that it selects from its one table.
 func recordRowLocks(query *pg.SelectStmt, level *scope) {
 	sole := getSoleRelation(level, query.FromClause)
+	if sole != nil && level.relations[0].isTable {
+		sole.isSoleRelation = true
+	}
 	if sole == nil || !level.relations[0].isTable || len(query.LockingClause) != 1 || len(query.SortClause) > 0 || query.LimitCount != nil {
 		return
 	}

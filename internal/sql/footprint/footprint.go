@@ -59,6 +59,9 @@ type Footprint struct {
 	DefinesSettings bool `json:"defines_settings,omitempty"`
 	// CallsLastval is true if the file may call lastval().
 	CallsLastval bool `json:"calls_lastval,omitempty"`
+	// TablesWrittenAhead has, in lower case and without a schema, each table in which procedural code
+	// can update or delete a row that its own query with a locking clause has not fetched yet.
+	TablesWrittenAhead []string `json:"tables_written_ahead,omitempty"`
 	// KeyedRows is meaningful only if IsKeyed. See [Footprint.GetKeyedReads].
 	KeyedRows []KeyedRows `json:"keyed_rows,omitempty"`
 	IsKeyed   bool        `json:"is_keyed,omitempty"`

@@ -83,6 +83,8 @@ type attribute struct {
 	TypeOIDs []uint32  `json:"type_oids"`
 	Type     *dataType `json:"type"`
 	IsInFeed bool      `json:"is_in_feed"`
+	// HasMoney is true if the type is money or contains it.
+	HasMoney bool `json:"has_money,omitempty"`
 }
 
 func (r *relation) findColumn(name string) int {

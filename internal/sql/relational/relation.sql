@@ -46,6 +46,12 @@ SELECT json_build_object(
     SELECT json_agg(json_build_object(
         'name', attname,
         'type_oids', ARRAY[atttypid::bigint, attcollation::bigint],
+        'has_money', (atttypid IN ('money'::regtype, 'money[]'::regtype) OR atttypid >= 16384) AND 'money'::regtype IN (
+          WITH RECURSIVE parts (oid) AS (
+            SELECT atttypid UNION SELECT part FROM parts JOIN pg_type t USING (oid), unnest(ARRAY[t.typbasetype, t.typelem]
+              || ARRAY(SELECT field.atttypid FROM pg_attribute field WHERE field.attrelid = t.typrelid)
+              || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part)
+          TABLE parts),
         'is_in_feed', attnum > 0 AND attgenerated = '') ORDER BY attnum < 0, attnum)
     FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped AND (attnum > 0 OR attname IN ('tableoid', 'ctid'))))
 FROM pg_class c

@@ -45,6 +45,11 @@ type Input struct {
 // GetBoundName returns the input's name in bound SQL, without a schema or quotes.
 func (i *Input) GetBoundName() string { return i.relation.BoundName }
 
+// HasMoneyKey reports whether the text of [Input.KeyColumns] depends on lc_monetary.
+func (i *Input) HasMoneyKey() bool {
+	return slices.ContainsFunc(i.KeyColumns, func(name string) bool { return i.relation.Columns[i.relation.findColumn(name)].HasMoney })
+}
+
 // getSource returns the FROM item for the input's rows.
 func (i *Input) getSource(state *State, includesChildren bool) string {
 	switch {

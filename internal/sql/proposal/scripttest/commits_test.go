@@ -60,3 +60,43 @@ func TestCommitInALoopOverAVolatileQueryIsRefused(t *testing.T) {
 		"INSERT INTO public.credits VALUES (r.id); PERFORM public.count_credits(); COMMIT; END LOOP; END $$;")
 	require.Nil(t, f.land(t, id).Verdict.Refusal)
 }
+
+// A locking clause skips a row that its own transaction has updated since the query began. In psql, the first COMMIT fetches all rows.
+func TestCommitInALoopOverLockedRowsEqualsPsql(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.jobs (id int PRIMARY KEY, run_count int DEFAULT 0, next_count int DEFAULT 0);
+		INSERT INTO public.jobs SELECT generate_series(1, 100);
+		CREATE VIEW public.locked_jobs AS SELECT id FROM public.jobs FOR UPDATE;
+		CREATE TABLE public.totals (id int PRIMARY KEY, total int); INSERT INTO public.totals VALUES (1, 0);
+		CREATE FUNCTION public.count_job() RETURNS void LANGUAGE plpgsql AS
+		  'BEGIN PERFORM FROM public.totals WHERE id = 1 FOR UPDATE; UPDATE public.totals SET total = total + 1; END'`)
+	const (
+		start      = "DO $$ DECLARE r record; job_id int; BEGIN FOR "
+		updateOwn  = " LOOP UPDATE public.jobs SET run_count = run_count + 1 WHERE id = r.id; "
+		updateNext = "UPDATE public.jobs SET next_count = next_count + 1 WHERE id = r.id + 1; "
+		end        = "COMMIT; END LOOP; END $$;\n"
+	)
+	// The first COMMIT ends the transaction that runPsql begins.
+	countRuns := func(loop string) string {
+		return f.runPsql(t, "COMMIT; "+start+loop+"BEGIN; SELECT sum(run_count) FROM public.jobs; UPDATE public.jobs SET run_count = 0;")
+	}
+	const writesAhead = "r IN SELECT id FROM public.jobs ORDER BY id FOR UPDATE" + updateOwn + updateNext
+	require.NotEqual(t, countRuns(writesAhead+end), countRuns(writesAhead+"END LOOP; END $$;\n"), "the COMMIT changes the result in psql")
+	for _, loop := range []string{
+		writesAhead,
+		"r IN SELECT id FROM public.locked_jobs" + updateOwn + updateNext,
+		"r IN EXECUTE 'SELECT id FROM public.jobs FOR NO KEY UPDATE'" + updateOwn + updateNext,
+		"r IN SELECT j.id FROM public.jobs j, generate_series(1, 3) FOR SHARE OF j" + updateOwn,
+		"r IN SELECT id + 1 AS id FROM public.jobs FOR UPDATE" + updateOwn,
+	} {
+		f.compareWithPsql(t, "-- refused: locking clause\n"+start+loop+end)
+	}
+	for _, loop := range []string{
+		"r IN SELECT id FROM public.jobs ORDER BY id FOR UPDATE SKIP LOCKED" + updateOwn + "PERFORM public.count_job(); ",
+		"job_id IN SELECT id FROM public.jobs FOR UPDATE LOOP UPDATE public.jobs SET run_count = run_count + 1 WHERE id = job_id; ",
+		"r IN SELECT id FROM public.jobs ORDER BY id" + updateOwn + updateNext,
+	} {
+		require.Nil(t, f.land(t, f.rehearse(t, start+loop+end)).Verdict.Refusal, loop)
+	}
+	require.Equal(t, "300", f.runPsql(t, `SELECT sum(run_count) FROM public.jobs`))
+}
