@@ -103,13 +103,29 @@ func (b builder) runScan(ctx context.Context, build schemastep.Build) error {
 	case err != nil:
 		return err
 	case problem == "":
-		return b.session.execute(ctx, build.Scan)
+		return b.runUnguardedScan(ctx, build)
 	case build.Kind != schemastep.BuildIndex:
 		return b.session.commitGuarded(ctx, build.Scan)
 	}
 	return &model.Refusal{
 		Reason: model.ReasonUnsupported, Message: "the index's expressions can reach " + problem + ", and nothing limits what a concurrent build's functions do",
 		Hint: "Declare each function that they, a domain, a cast or an operator call STABLE or IMMUTABLE, without EXECUTE. Or create the index with your migration tool.",
+	}
+}
+
+// runUnguardedScan repeats the proof afterwards, because no lock keeps another session from replacing a function.
+func (b builder) runUnguardedScan(ctx context.Context, build schemastep.Build) error {
+	err := b.session.execute(ctx, build.Scan)
+	if err != nil {
+		return err
+	}
+	problem, err := findUnprovenScanCode(ctx, b.session, build)
+	if problem == "" {
+		return err
+	}
+	return &model.Refusal{
+		Reason: model.ReasonDrift, Message: "after a schema change during the scan of " + build.Table + ", its expressions can reach " + problem + ", which can have run without guards",
+		Hint: "Examine what that code has written, and submit the file again.",
 	}
 }
 
