@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"net/url"
 	"time"
@@ -11,7 +12,9 @@ import (
 
 // Freeze returns once no landing can commit without a later [Client.Override].
 func (c *Client) Freeze(ctx context.Context, reason string) (*model.FreezeState, error) {
-	return call[model.FreezeState](ctx, c, request{method: http.MethodPost, path: "v1/freeze", query: url.Values{"reason": {reason}}})
+	return call[model.FreezeState](ctx, c, request{
+		method: http.MethodPost, path: "v1/freeze", query: url.Values{"reason": {reason}}, header: http.Header{"Idempotency-Key": {rand.Text()}},
+	})
 }
 
 // Unfreeze ends the freeze with freezeID, which [Client.GetStatus] returns. It fails if another freeze has replaced that one.

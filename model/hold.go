@@ -28,6 +28,8 @@ const (
 	HoldNoWindow HoldCause = "no_window"
 	// HoldRestart means that PostgreSQL restarted unobserved, and the landing has not been requested again.
 	HoldRestart HoldCause = "restart"
+	// HoldRequirement means that a started series or migration lacks the approvers of a requirement that was set since.
+	HoldRequirement HoldCause = "requirement"
 )
 
 // Hold is what keeps a proposal from landing now, even if it is approved and requested.
@@ -38,7 +40,7 @@ type Hold struct {
 	// Windows names the windows of the tables that the proposal may write.
 	Windows []string `json:"windows,omitempty"`
 	Freeze  *Freeze  `json:"freeze,omitempty"`
-	// Next is the hold that would remain if a HoldFreeze or a HoldRestart ended now.
+	// Next is the hold that would remain if a HoldFreeze, a HoldRestart or a HoldRequirement ended now.
 	Next *Hold `json:"next,omitempty"`
 }
 
@@ -53,6 +55,8 @@ func (h *Hold) Describe() string {
 		return fmt.Sprintf("waiting for the end of the freeze by %s: %s", h.Freeze.Principal, h.Freeze.Reason)
 	case h.Cause == HoldRestart:
 		return "waiting for another `pgland land`, because PostgreSQL restarted unobserved, and a restore may have erased its verdict"
+	case h.Cause == HoldRequirement:
+		return "waiting for the approvers of a new requirement"
 	case h.Cause == HoldTime:
 		return "waiting for its requested time, " + until
 	case h.Cause == HoldWindow:

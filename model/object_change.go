@@ -12,6 +12,8 @@ const (
 	ObjectAdvancedSequence ObjectChangeKind = "advanced_sequence"
 	// ObjectSchemaStep is a table that a migration's schema steps create or alter.
 	ObjectSchemaStep ObjectChangeKind = "schema_step"
+	// ObjectAffectedTable is a table that can use a function, a type or a view which those steps change, or that a changed foreign key references.
+	ObjectAffectedTable ObjectChangeKind = "affected_table"
 )
 
 // ObjectChange is a change other than a write to an existing table. No undo reverts it.
@@ -32,6 +34,8 @@ func (c ObjectChange) Describe() string {
 		return "refreshes the materialized view " + c.Name
 	case c.Kind == ObjectSchemaStep:
 		return "creates or alters the table " + c.Name
+	case c.Kind == ObjectAffectedTable:
+		return "can affect the table " + c.Name + " through a function, a type, a view or a foreign key"
 	case c.NextValue != nil:
 		return fmt.Sprintf("advances the sequence %s to the next value %s, unless it is past that", c.Name, *c.NextValue)
 	case c.Kind == ObjectAdvancedSequence:

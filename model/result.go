@@ -24,6 +24,10 @@ type Result struct {
 	HasWideRow bool `json:"has_wide_row,omitempty"`
 	// SummedUpdateCount is the number of updates in Tables that a landing merged into a later update of the same row.
 	SummedUpdateCount int64 `json:"summed_update_count,omitempty"`
+	// MayNotify, in a rehearsal, is true if the proposal can send a notification or a logical message, or runs code that is not analyzed.
+	MayNotify bool `json:"may_notify,omitempty"`
+	// HiddenRowsCause, unless it is empty, says why Checks has no failing rows and Effects no samples.
+	HiddenRowsCause string `json:"hidden_rows_cause,omitempty"`
 }
 
 // CountWrites returns the number of row writes to all tables.

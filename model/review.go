@@ -19,11 +19,13 @@ const (
 	ApprovalAutomatic ApprovalState = "automatic"
 	// ApprovalNotRequired means that the policy requires no approvals.
 	ApprovalNotRequired ApprovalState = "not_required"
+	// ApprovalInsufficient means that the proposal was refused while it had some approvals, and needed more.
+	ApprovalInsufficient ApprovalState = "insufficient"
 )
 
 // Approval is the review status of a rehearsed proposal.
 type Approval struct {
-	State ApprovalState `json:"state" enum:"pending,approved,automatic,not_required"`
+	State ApprovalState `json:"state" enum:"pending,approved,automatic,not_required,insufficient"`
 	// Approver is the latest principal that approved, if State is ApprovalApproved.
 	Approver string `json:"approver,omitempty"`
 	// Rule is the name of the rule, if State is ApprovalAutomatic.

@@ -46,6 +46,15 @@ type Refusal struct {
 	// KeyCount is the number of keys at fault, of which Keys has the first. If it
 	// is 0, that number is unknown and Keys has examples.
 	KeyCount int64 `json:"key_count,omitempty"`
+	// CodeError is set while a refusal for an error inside a function is not stored yet.
+	CodeError *CodeError `json:"-"`
+}
+
+// CodeError has the fields of an error of PostgreSQL by which the store decides whether it can quote an unreadable value.
+type CodeError struct {
+	Message, Detail, Hint, Context string
+	// IsRaised is true for PL/pgSQL's RAISE, whose text the function has composed.
+	IsRaised bool
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Reason, r.Message) }

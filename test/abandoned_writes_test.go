@@ -3,10 +3,12 @@ package test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/model"
 )
 
 // abandonRequest delays the write of request behind a row lock on table, and lets it run after its server has died.
@@ -55,4 +57,23 @@ func TestLostCancellationIsNotReportedAsSuccess(t *testing.T) {
 	cancelled, err := h.api.Cancel(h.ctx, id)
 	require.NoError(t, err)
 	require.NotNil(t, cancelled.Verdict)
+}
+
+func TestAbandonedLandingTimeIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.rehearseWithoutChecker(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`)
+	locker := pgtest.Connect(t, h.GetDatabaseURL())
+	pgtest.Execute(t, locker, `BEGIN; SELECT FROM pgland.proposals FOR SHARE`)
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	go func() { _, _ = h.api.RequestLandingAt(ctx, id, model.LandingTimes{At: time.Now().Add(time.Hour)}) }()
+	var processID int64
+	h.waitUntil("the request waits for the row lock", func() bool {
+		return h.database.QueryRow(h.ctx, `SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%SET land_requested_by%'`).Scan(&processID) == nil
+	})
+	require.NoError(t, h.Servers[0].Kill(h.ctx))
+	pgtest.Execute(t, locker, `COMMIT`)
+	h.waitForSQL(`SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)`, processID)
+	require.Zero(t, h.queryInteger(`SELECT count(land_at) FROM pgland.proposals`))
 }

@@ -4,6 +4,7 @@ package sqlstate
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -54,4 +55,20 @@ func GetCode(err error) string {
 // condition, not on the statement and the data, so that a retry can succeed.
 func IsTransient(code string) bool {
 	return slices.ContainsFunc(transientPrefixes, func(prefix string) bool { return strings.HasPrefix(code, prefix) })
+}
+
+// RemoveMessage returns the text of err for a log, without the message of a server error, which can quote a row's values.
+// It also finds one that has crossed a process boundary as text. The message of an error that ends the session stays.
+func RemoveMessage(err error) string {
+	text := fmt.Sprint(err)
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	if ok && serverError.SeverityUnlocalized != "ERROR" {
+		return text
+	}
+	end := strings.LastIndex(text, " (SQLSTATE ")
+	if end < 0 {
+		return text
+	}
+	start := max(strings.Index(text[:end], "ERROR: "), 0)
+	return text[:start] + "a database error" + text[end:]
 }

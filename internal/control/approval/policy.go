@@ -125,6 +125,9 @@ func SetPolicy(ctx context.Context, connection *pgx.Conn, change Change) error {
 				return err
 			}
 		}
+		if _, err := transaction.Exec(ctx, `SELECT pgland.record_policy_table_names()`); err != nil {
+			return err
+		}
 		_, err := transaction.Exec(ctx, `
 			INSERT INTO pgland.approval_policy AS p (is_required) SELECT $1 WHERE $1::boolean IS NOT NULL
 			ON CONFLICT (is_singleton) DO UPDATE SET is_required = $1 WHERE p.is_required <> $1`, change.IsRequired)

@@ -58,6 +58,11 @@ func (p *Principal) FilterDelivery(delivery model.Delivery, role string) model.D
 	if p.CanAccess(role) {
 		return delivery
 	}
+	return RedactDelivery(delivery)
+}
+
+// RedactDelivery returns a copy of delivery without its key, its payload and its last error.
+func RedactDelivery(delivery model.Delivery) model.Delivery {
 	return model.Delivery{
 		ID: delivery.ID, ProposalID: delivery.ProposalID, Effect: model.Effect{Destination: delivery.Destination},
 		State: delivery.State, AttemptCount: delivery.AttemptCount, CreatedAt: delivery.CreatedAt,

@@ -74,7 +74,7 @@ func listRemovals(proposal *model.Proposal, stage model.Stage, viewerRole string
 		stored := findRehearsedTable(proposal, table)
 		columns, numbers := slices.Clone(stored.Columns), slices.Clone(stored.ColumnNumbers)
 		removals[table] = append(removals[table], func(access TableAccess) {
-			if !access.IsComplete || len(access.ListHiddenColumns(columns, numbers)) > 0 {
+			if !access.IsComplete || len(access.ListHiddenColumns(columns, numbers)) > 0 || len(columns) == 0 && access.HasRecentDrop {
 				removeValues()
 			}
 		})

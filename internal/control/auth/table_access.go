@@ -18,6 +18,8 @@ type TableAccess struct {
 	ColumnNumbers map[string]int `json:"column_numbers"`
 	// DroppedNumbers has the attnums of the dropped columns. It is nil unless IsComplete, and after the restore of a dump, which renumbers columns.
 	DroppedNumbers []int `json:"dropped_numbers"`
+	// HasRecentDrop is true if the table has lost a column since a day before the proposal's submission.
+	HasRecentDrop bool `json:"has_recent_drop"`
 }
 
 // ListHiddenColumns returns those of the stored columns that the viewer cannot read. numbers has their attnums, or is

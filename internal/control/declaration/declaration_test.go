@@ -175,3 +175,39 @@ func TestOverwriteCannotBeDeclaredForAPartition(t *testing.T) {
 		CREATE TABLE test_orders PARTITION OF orders DEFAULT`)
 	require.ErrorContains(t, declaration.Add(t.Context(), database.Connect(t), declaration.Overwrite, "test_orders.note"), "not a view or a partition")
 }
+
+func TestDeclarationExpiresWithItsTriggerOrACalledFunction(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+		CREATE FUNCTION "Get Rate"() RETURNS int RETURN 1;
+		CREATE FUNCTION get_fee() RETURNS int RETURN "Get Rate"();
+		CREATE FUNCTION get_fees() RETURNS int RETURN 1;
+		CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM GET_FEE(); RETURN NULL; END';
+		CREATE TRIGGER record_change AFTER UPDATE OF id ON accounts EXECUTE FUNCTION record_change()`)
+	admin := database.Connect(t)
+	for _, test := range []struct {
+		script    string
+		isExpired bool
+	}{
+		{`CREATE OR REPLACE TRIGGER record_change AFTER UPDATE OF balance ON accounts EXECUTE FUNCTION record_change()`, true},
+		{`CREATE OR REPLACE FUNCTION "Get Rate"() RETURNS int RETURN 2`, true},
+		{`ALTER FUNCTION get_fee SECURITY DEFINER`, true},
+		{`CREATE OR REPLACE FUNCTION get_fees() RETURNS int RETURN 2; ALTER TABLE accounts ADD note text`, false},
+	} {
+		require.NoError(t, declaration.Add(t.Context(), admin, declaration.Skippable, "accounts.record_change"))
+		database.Exec(t, test.script)
+		declarations, err := declaration.List(t.Context(), admin)
+		require.NoError(t, err)
+		assert.Equal(t, test.isExpired, declarations[0].IsExpired, test.script)
+	}
+}
+
+func TestUpgradeKeepsADeclarationWithAnEarlierDigest(t *testing.T) {
+	t.Parallel()
+	database, admin := newDeclaredDatabase(t)
+	database.Exec(t, `SET search_path = pg_catalog; UPDATE pgland.declarations SET definition_digest = sha256(convert_to(pg_get_functiondef(object_oid), 'UTF8')) WHERE object_type = 'function';
+		UPDATE pgland.function_set SET checksum = 'earlier'`)
+	_, err := install.Install(t.Context(), database.AdminURL, install.Options{})
+	require.NoError(t, err)
+	assert.Empty(t, listExpiredObjects(t, admin))
+}

@@ -40,7 +40,7 @@ func resolveObject(ctx context.Context, connection *pgx.Conn, objectType ObjectT
 		condition += ` AND column_number > 0`
 	}
 	rows, _ := connection.Query(ctx, `
-		SELECT object_name, object_oid, column_number, pgland.compute_definition_digest(function_oid)
+		SELECT object_name, object_oid, column_number, pgland.compute_definition_digest(function_oid, CASE $1::text WHEN 'trigger' THEN object_oid END)
 		FROM pgland.list_declarable_objects($1) WHERE `+condition+` ORDER BY 1`, objectType, identifier)
 	matches, err := pgx.CollectRows(rows, pgx.RowToStructByPos[object])
 	switch {

@@ -18,7 +18,7 @@ func RedactResult(result *model.Result) *model.Result {
 	redacted := &model.Result{
 		Tables: []model.TableResult{}, Checks: []model.CheckResult{}, Effects: []model.EffectResult{},
 		DurationMilliseconds: result.DurationMilliseconds, HasAllRows: result.HasAllRows, HasWideRow: result.HasWideRow,
-		SummedUpdateCount: result.SummedUpdateCount,
+		SummedUpdateCount: result.SummedUpdateCount, MayNotify: result.MayNotify,
 	}
 	for _, table := range result.Tables {
 		redacted.Tables = append(redacted.Tables, model.TableResult{Table: table.Table, Inserted: table.Inserted, Updated: table.Updated, Deleted: table.Deleted})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
@@ -72,7 +73,7 @@ func (a *rehearsalAnnouncer) start(ctx context.Context, preliminary *footprint.F
 	a.timer = time.AfterFunc(announcementDelay, func() {
 		err := panics.Call(a.announce)
 		if err != nil && ctx.Err() == nil {
-			a.Logger.Warn("a long rehearsal will be sealed coarsely", "proposal", a.job.ProposalID, "error", err)
+			a.Logger.Warn("a long rehearsal will be sealed coarsely", "proposal", a.job.ProposalID, "error", sqlstate.RemoveMessage(err))
 		}
 	})
 }
@@ -102,7 +103,7 @@ func (a *rehearsalAnnouncer) offerViews(ctx context.Context, evidence *rehearsal
 		err = a.sendOffer(offerContext, offer)
 	}
 	if err != nil && ctx.Err() == nil {
-		a.Logger.Warn("the results of a rehearsal's scans are not kept", "proposal", a.job.ProposalID, "error", err)
+		a.Logger.Warn("the results of a rehearsal's scans are not kept", "proposal", a.job.ProposalID, "error", sqlstate.RemoveMessage(err))
 	}
 	for index := range offer.Views {
 		evidence.Rewrites[index].IsViewKept = err == nil

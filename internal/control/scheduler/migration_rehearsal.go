@@ -84,6 +84,11 @@ func (s *rehearser) rehearseMigration(ctx context.Context, request rehearsalRequ
 	for _, table := range r.schema.ChangedTables {
 		report.Result.Objects = append(report.Result.Objects, model.ObjectChange{Kind: model.ObjectSchemaStep, Name: table})
 	}
+	for _, table := range r.schema.AffectedTables {
+		if !slices.Contains(r.schema.ChangedTables, table) {
+			report.Result.Objects = append(report.Result.Objects, model.ObjectChange{Kind: model.ObjectAffectedTable, Name: table})
+		}
+	}
 	var err error
 	r.update.Rehearsal.Evidence, err = json.Marshal(r.evidence)
 	return r.update, err
@@ -142,6 +147,7 @@ func mergeRehearsal(total, later *store.Rehearsal) {
 		result.Tables[index].Deleted += table.Deleted
 	}
 	result.Objects = slices.Concat(result.Objects, later.Report.Result.Objects)
+	result.MayNotify = result.MayNotify || later.Report.Result.MayNotify
 	result.DurationMilliseconds += later.Report.Result.DurationMilliseconds
 	total.Report.ReadTables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(total.Report.ReadTables, later.Report.ReadTables))))
 	total.Report.OverwriteRisks = slices.Concat(total.Report.OverwriteRisks, later.Report.OverwriteRisks)

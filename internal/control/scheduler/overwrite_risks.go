@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
@@ -34,7 +35,7 @@ func (s *rehearser) listOverwriteRisks(ctx context.Context, role string, rehears
 	if busyCount > 1 && !hasLoginTrigger && !rehearsed.Result.HasWideRow {
 		err := s.markChangedColumns(ctx, role, rehearsed, risks)
 		if err != nil {
-			s.Logger.DebugContext(ctx, "cannot sample the rehearsed rows on the primary", "error", err)
+			s.Logger.DebugContext(ctx, "cannot sample the rehearsed rows on the primary", "error", sqlstate.RemoveMessage(err))
 		}
 	}
 	ranks := map[bool]int{true: 0, false: 1}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/branch/hostapi"
 	"github.com/pgland/pgland/internal/cluster/install"
@@ -65,7 +66,7 @@ func (s *Scheduler) rehearse(ctx context.Context, job store.Job) error {
 				if err := s.Store.Update(ctx, job.Lease, store.Update{Progress: "rehearsing again", Attempts: []model.Attempt{record}}); err != nil {
 					return err
 				}
-				s.Logger.Warn("a rehearsal failed and will be repeated", "proposal", job.ProposalID, "error", err)
+				s.Logger.Warn("a rehearsal failed and will be repeated", "proposal", job.ProposalID, "error", sqlstate.RemoveMessage(err))
 				if err := clock.Sleep(ctx, retryBackoff.GetDelay(failureCount+3)); err != nil {
 					return err
 				}

@@ -213,6 +213,7 @@ func (s *rehearser) buildRehearsalUpdate(ctx context.Context, job store.Job, app
 	if executed := rehearsed.Evidence.Footprint; executed != nil {
 		update.Rehearsal.ObjectOIDs = executed.SchemaObjects
 		update.Rehearsal.HasUnknownRelations = executed.IsOpaque || executed.SchemaObjects == nil
+		update.Rehearsal.Report.Result.MayNotify = executed.SendsNotifications || executed.IsOpaque
 	}
 	for _, oid := range rehearsed.Evidence.AccessedTables {
 		root := rehearsed.Program.Catalog.GetRoot(oid)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/migration"
 	"github.com/pgland/pgland/model"
@@ -87,7 +88,7 @@ func (t *term) cleanUpRefusedSteps(ctx context.Context) error {
 			defer t.runningCleanups.Delete(cleanup.ProposalID)
 			err := panics.Call(func() error { return t.completeCleanup(ctx, cleanup) })
 			if err != nil && ctx.Err() == nil {
-				t.Logger.Warn("cannot clean up a refused schema step", "proposal", cleanup.ProposalID, "error", err)
+				t.Logger.Warn("cannot clean up a refused schema step", "proposal", cleanup.ProposalID, "error", sqlstate.RemoveMessage(err))
 			}
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/store"
@@ -173,7 +174,7 @@ func (t *term) startViewMaintainer(ctx context.Context, id store.ViewOfferID) {
 			t.Logger.Info("the results of a rehearsal's scans are current", "proposal", id.ProposalID, "catch_up", time.Since(startedAt))
 			return
 		}
-		t.Logger.Warn("the results of a rehearsal's scans could not be brought up to date", "proposal", id.ProposalID, "error", err)
+		t.Logger.Warn("the results of a rehearsal's scans could not be brought up to date", "proposal", id.ProposalID, "error", sqlstate.RemoveMessage(err))
 		registry.mutex.Lock()
 		defer registry.mutex.Unlock()
 		registry.removeEntry(entry)

@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/model"
 )
@@ -102,7 +103,7 @@ func (s *Scheduler) runQueue(ctx context.Context, queue jobQueue) {
 			jobContext, remove := queue.workers.add(ctx, job.Lease)
 			group.Go(func() {
 				if err := s.runJob(jobContext, queue, job); err != nil && jobContext.Err() == nil && !errors.Is(err, store.ErrLeaseLost) {
-					s.Logger.Warn("a job failed and will be claimed again", "job", queue.name, "proposal", job.ProposalID, "error", err)
+					s.Logger.Warn("a job failed and will be claimed again", "job", queue.name, "proposal", job.ProposalID, "error", sqlstate.RemoveMessage(err))
 					_ = clock.Sleep(jobContext, pollInterval)
 				}
 				remove()

@@ -31,7 +31,8 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	if err := s.checkApprover(ctx, id, approver); err != nil {
 		return model.Proposal{}, err
 	}
-	const isApprovable = `state = 'rehearsed' AND EXISTS (SELECT FROM pgland.rehearsals WHERE proposal_id = $1 AND number = 1 AND confirmed)`
+	const isApprovable = `(state = 'rehearsed' OR pgland.is_started_without_approvers(id, state, strategy))
+		AND EXISTS (SELECT FROM pgland.rehearsals WHERE proposal_id = $1 AND number = 1 AND confirmed)`
 	var exists, isApproved, isRehearsed bool
 	batch := newWrite()
 	batch.Queue(`SELECT FROM pgland.proposals WHERE id = $1 FOR NO KEY UPDATE`, id)
@@ -46,6 +47,10 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 		  RETURNING proposal_id)
 		UPDATE pgland.proposals SET version = version + 1, land_requested_at = CASE WHEN land_requested_by IS NOT NULL THEN now() END
 		WHERE id = (SELECT proposal_id FROM approved)`, id, approver, reviewHash)
+	// The leader checks a held series and its parts again.
+	batch.Queue(`UPDATE pgland.proposals SET policy_version = 0 WHERE id = ANY (ARRAY(
+		SELECT id FROM pgland.proposals WHERE $1 IN (id, series_id) AND state IN `+openStates+`
+		  AND EXISTS (SELECT FROM pgland.proposals WHERE id = $1 AND strategy = 'series' AND state IN ('sealing', 'landing')) ORDER BY id FOR NO KEY UPDATE))`, id)
 	batch.Queue(`
 		SELECT count(*) > 0, count(*) FILTER (WHERE `+isApprovable+`) > 0,
 		       (pgland.find_stored_approval($1)).review_hash IS NOT DISTINCT FROM $2
@@ -66,7 +71,9 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 }
 
 // needsApprovalCondition is that of model.Proposal.NeedsApproval, for the proposal p.
-const needsApprovalCondition = `p.state = 'rehearsed' AND CASE WHEN p.series_id IS NULL THEN pgland.get_approval(p.id) ->> 'state' = 'pending' END`
+const needsApprovalCondition = `p.state IN ('rehearsed', 'sealing', 'landing') AND CASE
+	WHEN p.state = 'rehearsed' AND p.series_id IS NULL THEN pgland.get_approval(p.id) ->> 'state' = 'pending'
+	ELSE pgland.is_started_without_approvers(p.id, p.state, p.strategy) END`
 
 // CountPendingApprovals counts the proposals that need a person's approval.
 func (s *Store) CountPendingApprovals(ctx context.Context) (count int64, err error) {

@@ -36,6 +36,19 @@ func (s *Store) sendDurableWrite(ctx context.Context, batch *pgx.Batch, signals 
 	return s.restoreConfirmedFlags(ctx, connection.Conn())
 }
 
+// sendAwaitedWrite is sendDurableWrite for a write that a later request can replace. See [primary.Pool.ConfirmAwaitedWrite].
+func (s *Store) sendAwaitedWrite(ctx context.Context, batch *pgx.Batch, signals ...string) error {
+	s.queueSignals(batch, signals...)
+	err := s.pool.ConfirmAwaitedWrite(ctx, batch)
+	if err != nil {
+		return err
+	}
+	for _, signal := range signals {
+		s.signals.send(signal)
+	}
+	return s.ConfirmMajority(ctx)
+}
+
 // Confirm proves a proposal's verdict and rehearsals durable, and makes them
 // visible to readers. It reports whether it confirmed a verdict.
 func (s *Store) Confirm(ctx context.Context, id string) (hasVerdict bool, err error) {

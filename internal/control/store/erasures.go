@@ -12,7 +12,7 @@ import (
 // refusedErasureRetention lets the author read why an erasure was refused.
 const refusedErasureRetention = time.Hour
 
-// ForgetErasures calls [Store.Forget] for the erasures that have a verdict and no undelivered effect.
+// ForgetErasures is [Store.Forget] for the erasures that have a verdict and no undelivered effect.
 func (s *Store) ForgetErasures(ctx context.Context) error {
 	rows, _ := s.pool.Query(ctx, `
 		SELECT proposal_id, submitter FROM pgland.erasures JOIN pgland.verdicts v USING (proposal_id) JOIN pgland.proposals p ON id = proposal_id
@@ -25,19 +25,20 @@ func (s *Store) ForgetErasures(ctx context.Context) error {
 		return fmt.Errorf("list the finished erasures: %w", err)
 	}
 	for _, erasure := range erasures {
-		_, err = s.Forget(ctx, erasure.ID, erasure.Submitter)
-		if errors.Is(err, ErrUndeliveredEffects) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		batch := newWrite()
-		batch.Queue(`DELETE FROM pgland.erasures WHERE proposal_id = $1`, erasure.ID)
-		err = s.sendWrite(ctx, s.pool, batch)
-		if err != nil {
-			return err
-		}
+		err = errors.Join(err, s.forgetErasure(ctx, erasure.ID, erasure.Submitter))
 	}
-	return nil
+	return err
+}
+
+func (s *Store) forgetErasure(ctx context.Context, id, submitter string) error {
+	err := s.removeValuesAndSource(ctx, id, submitter)
+	if errors.Is(err, ErrUndeliveredEffects) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("forget the erasure %s: %w", id, err)
+	}
+	batch := newWrite()
+	batch.Queue(`DELETE FROM pgland.erasures WHERE proposal_id = $1`, id)
+	return s.sendWrite(ctx, s.pool, batch)
 }

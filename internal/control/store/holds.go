@@ -48,13 +48,13 @@ func (s *Store) GetSchedule(ctx context.Context) (freeze *model.Freeze, windows 
 }
 
 // Freeze durably keeps every proposal without a later override from committing. It returns once the landings
-// that had passed their check have ended. It replaces a freeze of another principal or with another reason.
-func (s *Store) Freeze(ctx context.Context, principal, reason string) (state model.FreezeState, err error) {
+// that had passed their check have ended. It replaces the current freeze, unless the same request has set that. requestKey identifies the request, or is empty.
+func (s *Store) Freeze(ctx context.Context, principal, reason, requestKey string) (state model.FreezeState, err error) {
 	batch := &pgx.Batch{}
 	batch.Queue(`
-		INSERT INTO pgland.freezes AS f (principal, reason) VALUES ($1, $2)
-		ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id, principal = $1, reason = $2, frozen_at = now()
-		WHERE (f.principal, f.reason) <> ($1, $2)`, principal, reason)
+		INSERT INTO pgland.freezes AS f (principal, reason, request_key) VALUES ($1, $2, nullif($3, ''))
+		ON CONFLICT (is_singleton) DO UPDATE SET id = excluded.id, principal = $1, reason = $2, frozen_at = now(), request_key = excluded.request_key
+		WHERE ((f.principal, f.reason, f.request_key) = ($1, $2, excluded.request_key)) IS NOT TRUE`, principal, reason, requestKey)
 	batch.Queue(freezeQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&state.Freeze) })
 	err = s.pool.ConfirmAwaitedWrite(ctx, batch)
 	if err == nil {

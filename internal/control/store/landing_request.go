@@ -48,7 +48,11 @@ func (s *Store) SaveLandingRequest(ctx context.Context, id, principal string, ti
 	queueLandingStart(batch, id)
 	batch.Queue(`SELECT coalesce((SELECT state IN ('sealing', 'landing') FROM pgland.proposals WHERE id = $1), false)`, id).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&request.hasStarted) })
-	err := s.sendDurableWrite(ctx, batch, SignalLandingWork, id)
+	send := s.sendAwaitedWrite
+	if times.At.IsZero() && times.Before.IsZero() {
+		send = s.sendDurableWrite // It replaces nothing, and needs one round trip less.
+	}
+	err := send(ctx, batch, SignalLandingWork, id)
 	if err != nil {
 		request.Close()
 		return nil, fmt.Errorf("store the landing request: %w", convertTimesError(err))

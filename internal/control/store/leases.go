@@ -226,6 +226,10 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	if err != nil {
 		return err
 	}
+	update.Refusal, err = s.removeUnreadableErrorText(ctx, lease.ProposalID, update)
+	if err != nil {
+		return err
+	}
 	encrypted, err := encryptUpdate(cipher, update)
 	if err != nil {
 		return err

@@ -69,10 +69,13 @@ func (s *Store) ListProposals(ctx context.Context, filter ProposalFilter) (model
 		}
 	}
 	if filter.NeedsApproval {
-		if filter.IsByVerdict || len(filter.States) > 0 && !slices.Contains(filter.States, model.StateRehearsed) {
+		// A started series can lack the approvers of a new requirement.
+		filter.States = slices.DeleteFunc([]model.State{model.StateRehearsed, model.StateSealing, model.StateLanding}, func(state model.State) bool {
+			return len(filter.States) > 0 && !slices.Contains(filter.States, state)
+		})
+		if filter.IsByVerdict || len(filter.States) == 0 {
 			return model.ProposalPage{Proposals: []model.Proposal{}}, nil
 		}
-		filter.States = []model.State{model.StateRehearsed}
 	}
 	find := s.listProposalRows
 	if filter.Title != "" || filter.Submitter != "" || filter.Table != "" {

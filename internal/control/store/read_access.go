@@ -34,6 +34,12 @@ func queueReadAccess(batch *pgx.Batch, lease Lease, update Update) {
 	if update.Rehearsal == nil && update.Refusal == nil && len(update.Attempts) == 0 {
 		return
 	}
+	access := update.getReadAccess()
+	batch.Queue(`SELECT pgland.add_read_access(id, $3, $4, $5) FROM pgland.proposals WHERE id = $1 AND lease_token = $2 AND state IN `+openStates,
+		lease.ProposalID, lease.Token, access.objects, access.usedOIDs, update.Refusal != nil)
+}
+
+func (update Update) getReadAccess() ReadAccess {
 	access := ReadAccess{usedOIDs: []uint32{}}
 	if update.ReadAccess != nil {
 		access = *update.ReadAccess
@@ -45,6 +51,5 @@ func queueReadAccess(batch *pgx.Batch, lease Lease, update Update) {
 	default:
 		access.usedOIDs = slices.Concat(rehearsal.ObjectOIDs, slices.Sorted(maps.Values(rehearsal.TableOIDs)))
 	}
-	batch.Queue(`SELECT pgland.add_read_access(id, $3, $4, $5) FROM pgland.proposals WHERE id = $1 AND lease_token = $2 AND state IN `+openStates,
-		lease.ProposalID, lease.Token, access.objects, access.usedOIDs, update.Refusal != nil)
+	return access
 }

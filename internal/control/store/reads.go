@@ -23,8 +23,9 @@ const (
 const (
 	summaryColumns = `p.id, p.title, p.state, coalesce(v.refusal ->> 'reason', ''), p.strategy, p.progress, p.version,
 		p.submitter, coalesce(p.acts_for, ''), p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
-		CASE WHEN p.state = 'rehearsed' AND p.series_id IS NULL THEN pgland.get_approval(p.id)
-		  ELSE (SELECT pgland.describe_approval(a) FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id) ORDER BY approved_at DESC LIMIT 1) END,
+		CASE WHEN p.state = 'rehearsed' AND p.series_id IS NULL OR pgland.is_started_without_approvers(p.id, p.state, p.strategy) THEN pgland.get_approval(p.id)
+		  ELSE (SELECT pgland.describe_approval(a) || CASE WHEN p.lacked_approval THEN '{"state": "insufficient"}' ELSE '{}' END::jsonb
+		    FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id) ORDER BY approved_at DESC LIMIT 1) END,
 		v.confirmed IS FALSE, r.confirmed IS FALSE, coalesce(p.after_id, ''),
 		p.after_id IS NOT NULL AND p.state IN ('queued', 'rehearsed') AND NOT pgland.is_unblocked(p.after_id, NULL),
 		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,
@@ -145,7 +146,7 @@ func (s *Store) readProposal(ctx context.Context, id string) (row proposalRow, e
 		   SELECT count(*) - 1 FROM dependents),
 		  EXISTS (SELECT FROM pgland.erasures WHERE proposal_id = coalesce(p.series_id, p.id)),
 		  p.encrypted_source, p.drift_percent, r.report - 'encrypted', r.report, v.refusal, v.result,
-		  coalesce(CASE p.state WHEN 'rehearsed' THEN pgland.get_review_hash(p.id) END, ''),
+		  coalesce(CASE WHEN p.state = 'rehearsed' OR pgland.is_started_without_approvers(p.id, p.state, p.strategy) THEN pgland.get_review_hash(p.id) END, ''),
 		  coalesce((SELECT jsonb_agg(attempt ORDER BY sequence_number) FROM pgland.attempts WHERE proposal_id = p.id), '[]')
 		    || coalesce(CASE WHEN v.confirmed THEN v.attempts END, '[]'),
 		  CASE WHEN v.confirmed THEN jsonb_build_object(

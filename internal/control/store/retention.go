@@ -54,24 +54,38 @@ func queueEffectRemoval(batch *pgx.Batch, condition string, argument any) *pgx.Q
 // Forget durably removes the row values and the file of a finished proposal. If it
 // fails, another call continues the removal.
 func (s *Store) Forget(ctx context.Context, id, principal string) (model.Proposal, error) {
-	proposal, err := s.GetProposal(ctx, id)
+	if !isValidID(id) {
+		return model.Proposal{}, ErrNotFound
+	}
+	// This waits for the confirmation of a verdict. The removal needs no readable proposal, and the last read repeats any error.
+	_, _ = s.GetProposal(ctx, id)
+	err := s.removeValuesAndSource(ctx, id, principal)
 	if err != nil {
 		return model.Proposal{}, err
 	}
-	var hasUndeliveredEffects bool
-	var hasOpenSeries bool
-	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.effects WHERE proposal_id = ANY (`+withPartIDs+`) AND state <> 'delivered'),
-		EXISTS (`+openSeriesQuery+` AND part.id = $1)`, id).Scan(&hasUndeliveredEffects, &hasOpenSeries)
+	return s.GetProposal(ctx, id)
+}
+
+// removeValuesAndSource decrypts nothing, so it also works for a proposal that cannot be read.
+func (s *Store) removeValuesAndSource(ctx context.Context, id, principal string) error {
+	var isFinished, hasUndeliveredEffects, hasOpenSeries bool
+	err := s.pool.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pgland.verdicts WHERE proposal_id = $1 AND confirmed),
+		  EXISTS (SELECT FROM pgland.effects WHERE proposal_id = ANY (`+withPartIDs+`) AND state <> 'delivered'), EXISTS (`+openSeriesQuery+` AND part.id = $1)
+		FROM pgland.proposals WHERE id = $1`, id).Scan(&isFinished, &hasUndeliveredEffects, &hasOpenSeries)
 	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return ErrNotFound
 	case err != nil:
-		return model.Proposal{}, err
-	case !proposal.State.IsFinal() || hasOpenSeries:
-		return model.Proposal{}, ErrNotFinished
+		return err
+	case !isFinished || hasOpenSeries:
+		return ErrNotFinished
 	case hasUndeliveredEffects:
-		return model.Proposal{}, ErrUndeliveredEffects
+		return ErrUndeliveredEffects
 	}
 	batch := newWrite()
 	batch.Queue(`UPDATE pgland.proposals SET forgotten_by = $2, encrypted_source = '' WHERE id = $1 AND forgotten_by IS NULL`, id, principal)
+	batch.Queue(`UPDATE pgland.proposals SET encrypted_source = '' WHERE series_id = $1 AND encrypted_source <> ''`, id)
 	batch.Queue(`SELECT pgland.remove_row_values(`+withPartIDs+`)`, id)
 	batch.Queue(`DELETE FROM pgland.captured_rows WHERE transaction_id = ANY (ARRAY(
 		SELECT transaction_id FROM pgland.verdicts WHERE proposal_id = ANY (`+withPartIDs+`)))`, id)
@@ -81,8 +95,8 @@ func (s *Store) Forget(ctx context.Context, id, principal string) (model.Proposa
 			return nil
 		})
 		if err := s.sendDurableWrite(ctx, batch, id); err != nil {
-			return model.Proposal{}, fmt.Errorf("remove the row values: %w", err)
+			return fmt.Errorf("remove the row values: %w", err)
 		}
 	}
-	return s.GetProposal(ctx, id)
+	return nil
 }

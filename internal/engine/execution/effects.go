@@ -55,6 +55,9 @@ func (t *Transaction) readEffects(step Step, rows pgx.Rows) error {
 	for rowCount := 1; rows.Next(); rowCount++ {
 		values := rows.RawValues()
 		set.byteCount += len(values[0]) + len(values[1])
+		if t.session.valueLimit.hasShortened {
+			set.byteCount += MaxEffectBytes
+		}
 		if err := CheckEffectLimits(max(rowCount, len(set.effects)+1), set.byteCount); err != nil {
 			return err
 		}

@@ -63,11 +63,12 @@ func translateStepError(err error, step boundStep) error {
 		return fmt.Errorf("pgland or PostgreSQL failed during %s: %w", step.description, err)
 	}
 	refusal := &model.Refusal{
-		Reason:   model.ReasonSQLError,
-		Message:  step.description + " failed: " + databaseError.Message,
-		Hint:     databaseError.Hint,
-		Line:     step.line + countLinesBefore(step.sql, int(databaseError.Position)),
-		SQLState: databaseError.Code,
+		Reason:    model.ReasonSQLError,
+		Message:   step.description + " failed: " + databaseError.Message,
+		Hint:      databaseError.Hint,
+		Line:      step.line + countLinesBefore(step.sql, int(databaseError.Position)),
+		SQLState:  databaseError.Code,
+		CodeError: DescribeCodeError(databaseError),
 	}
 	switch databaseError.Code {
 	case sqlstate.Unsupported:
@@ -99,6 +100,17 @@ func translateStepError(err error, step boundStep) error {
 		return &RewriteError{Step: *step.rewrittenStep, Refusal: refusal}
 	}
 	return refusal
+}
+
+// DescribeCodeError returns the [model.Refusal.CodeError] for databaseError, or nil if that did not arise inside a function or a foreign key's action.
+func DescribeCodeError(databaseError *pgconn.PgError) *model.CodeError {
+	if databaseError.Where == "" {
+		return nil
+	}
+	return &model.CodeError{
+		Message: databaseError.Message, Detail: databaseError.Detail, Hint: databaseError.Hint, Context: databaseError.Where,
+		IsRaised: databaseError.Routine == "exec_stmt_raise",
+	}
 }
 
 // isInternal reports whether an error comes from pgland's triggers, which run none

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -50,4 +51,19 @@ func TestLargeErrorIsATruncatedRefusal(t *testing.T) {
 func TestLargeRowIsReceived(t *testing.T) {
 	t.Parallel()
 	rehearseSource(t, connectRunner(t, installtest.NewDatabase(t, "")), `SELECT repeat(repeat('x', 1 << 20), 257)`)
+}
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestLargeRowsOfStatementsAndChecksAreNotAllocated(t *testing.T) {
+	session := connectRunner(t, installtest.NewDatabase(t, ""))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	rehearsed, err := tryRehearsal(t, session, "SELECT repeat(repeat('x', 1000), 50000);\n-- pgland:check large\nSELECT repeat(repeat('é', 1000), 25000) AS body, NULL AS note, n FROM generate_series(1, 3) n")
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(25<<20))
+	row := rehearsed.Result.Checks[0].FailingRows[2]
+	assert.Regexp(t, `^é+\.\.\. \(50000000 bytes\)$`, *row["body"])
+	assert.Nil(t, row["note"])
+	assert.Equal(t, "3", *row["n"])
 }

@@ -106,8 +106,13 @@ func (t *Transaction) queuePart(batch *pgx.Batch, part Part, readRows func(pgx.R
 		bound.sql = part.SQL
 		bound.rewrittenStep = &part.Step
 	}
-	if part.ReadRows != nil {
+	switch {
+	case part.ReadRows != nil:
 		readRows = part.ReadRows
+	case part.Step.Kind == StepEffect:
+		readRows = t.session.limitValues(MaxEffectBytes, readRows)
+	default:
+		readRows = t.session.limitValues(maxReportedValueBytes, readRows)
 	}
 	if part.QueueLocks != nil {
 		t.tracer.QueueStop(batch)

@@ -49,6 +49,7 @@ var reservedSettings = map[string]string{
 // proposal's role. It is not safe for concurrent use.
 type Session struct {
 	connection *pgx.Conn
+	valueLimit valueLimit
 	// role is the session's current_user.
 	role           string
 	settingsDigest string
@@ -109,8 +110,8 @@ func logIn(ctx context.Context, config *pgx.ConnConfig, role, applicationName st
 	config = config.Copy()
 	// Unnamed statements cost no extra round trip, and a proposal cannot replace them.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
-	limitMessages(&config.Config)
 	session := &Session{}
+	limitMessages(&config.Config, &session.valueLimit)
 	config.OnNotice = session.handleNotice
 	// The parameters of the server's URL and environment, such as PGTZ, are not the role's.
 	config.RuntimeParams = maps.Clone(reservedSettings)

@@ -87,6 +87,8 @@ type Transaction struct {
 	// captured writes at the most recent mark.
 	markTime       time.Time
 	markWriteCount int64
+	// logsStatements is true if PostgreSQL's own statement log can miss the file's statements, although it is on.
+	logsStatements bool
 	// lockStateSources is nil until QueuePermissions has run for opaque code.
 	lockStateSources *lockStateSources
 }
@@ -135,7 +137,14 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 	if replacesFunctions {
 		batch.Queue(`SELECT pgland.lock_user_functions()`)
 	}
-	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)`, options.WatchKey)
+	batch.Queue(`SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8), pg_catalog.current_setting('log_statement'), pg_catalog.current_setting('log_min_duration_statement')`,
+		options.WatchKey).QueryRow(func(row pgx.Row) error {
+		var loggedClass, minDuration string
+		err := row.Scan(nil, &loggedClass, &minDuration)
+		// pgland.set_plan_dumps suppresses the log while opaque code runs.
+		transaction.logsStatements = loggedClass == "mod" || program.isOpaque() && (loggedClass == "all" || minDuration == "0")
+		return err
+	})
 	if len(options.IsolatedSequences) > 0 {
 		positions, err := json.Marshal(options.IsolatedSequences)
 		if err != nil {
@@ -164,10 +173,22 @@ func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &t.StartedAt) })
 	t.queueDeferredTriggerSetup(batch)
 	if !t.options.IsRehearsal && !t.options.CommitsWithoutVerdict {
+		t.queueStatementLog(batch)
 		t.QueuePermissions(batch, t.program.isOpaque())
 	}
 	t.queueDependencyCheck(batch)
 	t.queueSetup(batch)
+}
+
+func (t *Transaction) queueStatementLog(batch *pgx.Batch) {
+	if !t.logsStatements {
+		return
+	}
+	statements := []string{}
+	for _, statement := range t.program.File.Statements {
+		statements = append(statements, statement.SQL)
+	}
+	batch.Queue(`SELECT pgland.log_statements($1)`, statements)
 }
 
 // queueSetup starts the audit, and creates the program's temporary objects.

@@ -38,6 +38,8 @@ type Rehearser struct {
 
 	// ChangedTables names the tables that Apply has created or altered, or the roots of such partitions, and the tables from which they inherit.
 	ChangedTables []string
+	// AffectedTables likewise names the tables for which pgland.list_dependent_tables applies, and those that a changed foreign key references.
+	AffectedTables []string
 
 	// unrepeatableColumns have another value in the existing rows of the primary than in those of the branch.
 	unrepeatableColumns []addedColumn
@@ -179,7 +181,7 @@ func (r *Rehearser) applyStep(ctx context.Context, current *session, step *schem
 	return current.commitGuarded(ctx, step.Commit.Statements...)
 }
 
-// trackTables extends ChangedTables. actual is the schema after the steps of the statement's group.
+// trackTables extends ChangedTables and AffectedTables. actual is the schema after the steps of the statement's group.
 func (r *Rehearser) trackTables(ctx context.Context, current *session, observation schemastep.Observation, actual []schemastep.Object) (err error) {
 	// The approval requirements for a table's earlier name apply too.
 	for _, table := range observation.ListRenamedTables() {
@@ -191,12 +193,29 @@ func (r *Rehearser) trackTables(ctx context.Context, current *session, observati
 	}
 	// A table counts even if a later statement of the group reverts its change.
 	oids := slices.Concat(schemastep.ListChangedTables(observation.GroupStart, actual), schemastep.ListChangedTables(observation.Before, observation.After))
-	r.ChangedTables, err = queryCatalogValue[[]string](ctx, current, `
+	r.ChangedTables, err = addTableNames(ctx, current, r.ChangedTables, oids)
+	if err != nil {
+		return err
+	}
+	changes := observation.ListIndirectChanges()
+	var dependentOIDs []uint32
+	if len(changes.Names) > 0 {
+		dependentOIDs, err = queryCatalogValue[[]uint32](ctx, current, `SELECT pgland.list_dependent_tables($1, $2, $3, $4)`,
+			changes.FunctionOIDs, changes.TypeOIDs, changes.ViewOIDs, changes.Names)
+	}
+	if err == nil {
+		r.AffectedTables, err = addTableNames(ctx, current, r.AffectedTables, slices.Concat(dependentOIDs, changes.ReferencedOIDs))
+	}
+	return err
+}
+
+// addTableNames adds to names those of the tables with oids, or of their roots, and of the tables from which they inherit.
+func addTableNames(ctx context.Context, current *session, names []string, oids []uint32) ([]string, error) {
+	return queryCatalogValue[[]string](ctx, current, `
 		WITH RECURSIVE changed (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhparent FROM changed JOIN pg_inherits ON inhrelid = changed.oid)
 		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_partition_root(oid), oid) FROM changed)
-		  UNION SELECT unnest($2::text[]) ORDER BY 1)`, oids, r.ChangedTables)
-	return err
+		  UNION SELECT unnest($2::text[]) ORDER BY 1)`, oids, names)
 }
 
 // observeGroup executes statements as written in one transaction, plans each, and rolls back.

@@ -81,7 +81,7 @@ func translateError(err error, line int, description string) error {
 	}
 	refusal := &model.Refusal{
 		Reason: model.ReasonSQLError, Line: line, SQLState: databaseError.Code, Hint: databaseError.Hint,
-		Message: fmt.Sprintf("%s failed: %s", description, databaseError.Message),
+		Message: fmt.Sprintf("%s failed: %s", description, databaseError.Message), CodeError: execution.DescribeCodeError(databaseError),
 	}
 	if databaseError.Detail != "" {
 		refusal.Message += ": " + databaseError.Detail

@@ -39,12 +39,12 @@ func (s *Stager) repeatCleanup(ctx context.Context, wake <-chan struct{}, condit
 	}
 }
 
-// cleanUp applies step to the jobs that have swapped, were abandoned or have lost their
+// cleanUp applies step to the jobs that have swapped, were abandoned, have a role that lost its read access, or have lost their
 // lease and cannot be resumed, and that meet condition.
 func (s *Stager) cleanUp(ctx context.Context, condition string, step cleanupStep) error {
 	rows, _ := s.Pool.Query(ctx, `
 		SELECT id FROM pgland_shadow.jobs j
-		WHERE (secret_hash = '' OR NOT EXISTS (
+		WHERE (secret_hash = '' OR pgland_shadow.has_lost_read_access(j) OR NOT EXISTS (
 		    SELECT FROM pgland.proposals p WHERE p.id = j.proposal_id AND p.state = 'landing' AND (p.lease_token = j.lease_token OR pgland_shadow.can_resume(j))))
 		  AND `+condition+` ORDER BY id`)
 	jobIDs, err := pgx.CollectRows(rows, pgx.RowTo[int64])

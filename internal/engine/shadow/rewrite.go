@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/primaryload"
 	"github.com/pgland/pgland/internal/engine/execution"
@@ -107,7 +108,7 @@ func (s *Stager) startRewrites(ctx context.Context, control *pgx.Conn, jobID int
 			defer s.runningRewrites.Delete(pending)
 			isDone, err := s.rewriteTable(ctx, pending)
 			if err != nil && ctx.Err() == nil {
-				s.Logger.Warn("the rows that a swap changed are not rewritten yet", "table", pending.TableName, "error", err)
+				s.Logger.Warn("the rows that a swap changed are not rewritten yet", "table", pending.TableName, "error", sqlstate.RemoveMessage(err))
 			}
 			if !isDone {
 				_ = clock.Sleep(ctx, rewriteRetryDelay) // The task ends in either case.

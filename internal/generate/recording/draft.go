@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/branch"
 	"github.com/pgland/pgland/internal/generate/recording/record"
 	"github.com/pgland/pgland/internal/generate/recording/replay"
@@ -70,7 +71,7 @@ func (s *Service) replayFile(ctx context.Context, owner Owner, handle *branch.Ha
 		if err == nil || ctx.Err() != nil {
 			return problems, err
 		}
-		s.options.Logger.Warn("cannot replay a record at its branch point", "principal", owner.Principal, "error", err)
+		s.options.Logger.Warn("cannot replay a record at its branch point", "principal", owner.Principal, "error", sqlstate.RemoveMessage(err))
 	}
 	request := branch.Request{Principal: owner.Principal, LoginRole: owner.Role, LogsWrites: true}
 	err := s.options.Pool.QueryRow(ctx, `SELECT pg_current_wal_insert_lsn()`).Scan(&request.MinLSN)

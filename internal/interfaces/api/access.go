@@ -76,10 +76,22 @@ func (c *call) filterDeliveries(ctx context.Context, deliveries ...model.Deliver
 		return nil, err
 	}
 	filtered := make([]model.Delivery, len(deliveries))
+	hasLostAccess := map[string]bool{}
 	for index, delivery := range deliveries {
 		filtered[index] = delivery
-		if !delivery.IsNotification() {
-			filtered[index] = c.principal.FilterDelivery(delivery, roles[delivery.ProposalID])
+		if delivery.IsNotification() {
+			continue
+		}
+		role := roles[delivery.ProposalID]
+		filtered[index] = c.principal.FilterDelivery(delivery, role)
+		if _, isKnown := hasLostAccess[delivery.ProposalID]; !isKnown && c.principal.CanAccess(role) {
+			hasLostAccess[delivery.ProposalID], err = auth.HasLostUsedAccess(ctx, c.Pool, delivery.ProposalID)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if hasLostAccess[delivery.ProposalID] {
+			filtered[index] = auth.RedactDelivery(delivery)
 		}
 	}
 	return filtered, nil

@@ -27,6 +27,11 @@ type ReasonInput struct {
 	Reason string `query:"reason" required:"true" maxLength:"1000" pattern:"^[^\\x00-\\x1f\ufffd]*[^\\x00-\\x20\ufffd][^\\x00-\\x1f\ufffd]*$" patternDescription:"one line of text that is not blank" doc:"Every principal can read it, so include no row values."`
 }
 
+type freezeInput struct {
+	RequestKey string `header:"Idempotency-Key" maxLength:"200" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"A repeated request with this key keeps its freeze. Any other request replaces the freeze, which ends its overrides."`
+	ReasonInput
+}
+
 type unfreezeInput struct {
 	FreezeID string `query:"freeze_id" required:"true" pattern:"^[0-9a-f-]{36}$" patternDescription:"the ID of a freeze" doc:"The freeze.id of the status, so that a repeated request cannot end a later freeze."`
 	ReasonInput
@@ -54,8 +59,8 @@ func (a *API) addHoldOperations() {
 	}, overrideProposal)
 }
 
-func freezeLandings(ctx context.Context, current *call, input *ReasonInput) (*model.FreezeState, error) {
-	state, err := current.Store.Freeze(ctx, current.principal.Name, input.Reason)
+func freezeLandings(ctx context.Context, current *call, input *freezeInput) (*model.FreezeState, error) {
+	state, err := current.Store.Freeze(ctx, current.principal.Name, input.Reason, input.RequestKey)
 	return &state, err
 }
 

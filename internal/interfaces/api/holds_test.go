@@ -206,9 +206,6 @@ func TestOverrideCoversOneFreezeAndIsAudited(t *testing.T) {
 	requireProblem(t, err, model.ErrorForbidden)
 	first, err := f.reviewer.Freeze(t.Context(), "quarter end")
 	require.NoError(t, err)
-	repeated, err := f.reviewer.Freeze(t.Context(), "quarter end")
-	require.NoError(t, err)
-	require.Equal(t, first, repeated)
 	id := f.rehearse(t, client.Submission{Source: validSource, Land: true}, newResult(1)).ID
 	require.Regexp(t, `^waiting for the end of the freeze by operator: quarter end; then waiting for a landing window \(\*\), until `, f.recheck(t, id).Progress)
 

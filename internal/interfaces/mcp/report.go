@@ -89,6 +89,8 @@ func (r *proposalReport) setResult(result *model.Result, rowCount, entryCount in
 	slices.SortStableFunc(checks, func(a, b model.CheckResult) int { return len(b.FailingRows) - len(a.FailingRows) })
 	r.Result = &model.Result{
 		DurationMilliseconds: result.DurationMilliseconds,
+		MayNotify:            result.MayNotify,
+		HiddenRowsCause:      result.HiddenRowsCause,
 		Notes:                limitList(result.Notes, entryCount, &r.IsTruncated, func(*model.LineMessage) {}),
 		Objects:              limitList(result.Objects, entryCount, &r.IsTruncated, func(*model.ObjectChange) {}),
 		Tables: limitList(result.Tables, entryCount, &r.IsTruncated, func(table *model.TableResult) {

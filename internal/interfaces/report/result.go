@@ -40,14 +40,20 @@ func writeResult(output io.Writer, headings resultHeadings, result, baseline *mo
 			fmt.Fprintf(output, "    %s\n", DescribeHiddenColumns(table.HiddenColumns))
 		}
 	}
-	if len(result.Objects) > 0 {
+	if len(result.Objects) > 0 || result.MayNotify {
 		fmt.Fprint(output, "\nOther changes, which no undo reverts\n")
 	}
 	for _, change := range result.Objects {
 		fmt.Fprintf(output, "  The proposal %s.\n", Escape(change.Describe()))
 	}
+	if result.MayNotify {
+		fmt.Fprintln(output, "  The proposal can send notifications, by NOTIFY, a logical message or code that is not analyzed.")
+	}
 	writeChecks(output, result.Checks)
 	writeEffects(output, headings.effects, result, baseline)
+	if result.HiddenRowsCause != "" {
+		fmt.Fprintf(output, "\n%s\n", Escape(result.HiddenRowsCause))
+	}
 	if len(result.Notes) > 0 {
 		fmt.Fprint(output, "\nIgnored or translated\n")
 	}

@@ -17,8 +17,10 @@ import (
 func listApprovalFields(proposal *model.Proposal) [][]string {
 	switch approval := proposal.Approval; {
 	case approval == nil:
+	case approval.State == model.ApprovalInsufficient:
+		return [][]string{{"Approvals", "before the refusal: " + cmp.Or(strings.Join(approval.Approvers, ", "), "rule "+approval.Rule) + " (not sufficient)"}}
 	case approval.State == model.ApprovalApproved && proposal.State == model.StateRefused && !proposal.HasLandedParts():
-		// The record does not say whether those approvals were sufficient.
+		// An earlier version's record does not say whether those approvals were sufficient.
 		return [][]string{{"Approvals", "before the refusal: " + cmp.Or(strings.Join(approval.Approvers, ", "), approval.Approver)}}
 	case approval.State == model.ApprovalApproved:
 		return [][]string{{"Approved", fmt.Sprintf("%s by %s", FormatTime(approval.ApprovedAt), cmp.Or(strings.Join(approval.Approvers, ", "), approval.Approver))}}
@@ -56,7 +58,11 @@ func describeDriftLimit(proposal *model.Proposal) string {
 
 func writeApprovalRequest(output io.Writer, proposal *model.Proposal) {
 	id := Escape(proposal.ID)
-	fmt.Fprintf(output, "NEEDS APPROVAL by %s. Nothing is written yet. To approve it: pgland approve %s\n", Escape(proposal.Approval.DescribeMissingApprovers()), id)
+	written := "Nothing is written yet."
+	if proposal.HasLandedParts() {
+		written = "Its landed parts stay, and the next one waits."
+	}
+	fmt.Fprintf(output, "NEEDS APPROVAL by %s. %s To approve it: pgland approve %s\n", Escape(proposal.Approval.DescribeMissingApprovers()), written, id)
 	switch {
 	case proposal.LandRequested && proposal.Hold != nil:
 		fmt.Fprintln(output, "It lands once it is approved and its hold has ended.")

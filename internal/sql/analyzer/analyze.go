@@ -72,12 +72,13 @@ type Analysis struct {
 	readsUser           bool
 	readsTriggerDepth   bool
 	// hasValueSettings is true if a function has a SET clause other than search_path.
-	hasValueSettings  bool
-	callsLastval      bool
-	definesSettings   bool
-	readsSystemTables bool
-	catchesErrors     bool
-	hasUpsert         bool
+	hasValueSettings   bool
+	callsLastval       bool
+	sendsNotifications bool
+	definesSettings    bool
+	readsSystemTables  bool
+	catchesErrors      bool
+	hasUpsert          bool
 	// catalogSites lists the sites that scan a system catalog. With looksUpObjects, a function reads one.
 	catalogSites   []*site
 	looksUpObjects bool

@@ -84,6 +84,7 @@ func (a *Analysis) complete(observedTables []uint32, written map[uint32]WrittenR
 			ChangesMeaning:     a.ChangesMeaning(),
 			CallsLastval:       a.callsLastval,
 			TablesWrittenAhead: a.listTablesWrittenAhead(),
+			SendsNotifications: a.sendsNotifications,
 			UsesSessionState:   a.usesSessionState || a.IsOpaque(),
 		},
 	}

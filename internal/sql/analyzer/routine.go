@@ -43,6 +43,7 @@ func (a *analyzer) analyzeCall(name string, arguments []*pg.Node, env environmen
 		return
 	}
 	a.usesReservedName = a.usesReservedName || isReservedName(name)
+	a.sendsNotifications = a.sendsNotifications || name == "pg_notify" || name == emitMessageFunction
 	for _, function := range a.schema.listFunctions(name) {
 		if !function.IsTrigger {
 			a.analyzeOverload(function, arguments, env)

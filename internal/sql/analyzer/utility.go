@@ -72,7 +72,9 @@ func (a *analyzer) analyzeUtility(statement any, env environment) {
 		}
 	case *pg.VariableShowStmt:
 		a.readsSettings = true
-	case *pg.FetchStmt, *pg.ClosePortalStmt, *pg.NotifyStmt:
+	case *pg.NotifyStmt:
+		a.sendsNotifications = true
+	case *pg.FetchStmt, *pg.ClosePortalStmt:
 	default:
 		env.markOpaque("a statement of type %T is not analyzed", node)
 	}

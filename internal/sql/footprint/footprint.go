@@ -62,6 +62,8 @@ type Footprint struct {
 	// TablesWrittenAhead has, in lower case and without a schema, each table in which procedural code
 	// can update or delete a row that its own query with a locking clause has not fetched yet.
 	TablesWrittenAhead []string `json:"tables_written_ahead,omitempty"`
+	// SendsNotifications is true if the analyzed code may run NOTIFY, or call pg_notify or pg_logical_emit_message.
+	SendsNotifications bool `json:"sends_notifications,omitempty"`
 	// KeyedRows is meaningful only if IsKeyed. See [Footprint.GetKeyedReads].
 	KeyedRows []KeyedRows `json:"keyed_rows,omitempty"`
 	IsKeyed   bool        `json:"is_keyed,omitempty"`

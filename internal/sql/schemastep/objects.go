@@ -51,6 +51,8 @@ type Object struct {
 	// MissingValue is that of a column in the rows that are older than it. No comparison includes it.
 	MissingValue string
 	HasDefault   bool
+	// ReferencedOID is the table that a foreign key references, or 0.
+	ReferencedOID uint32
 }
 
 // ObjectsQuery describes the application's schema. Its search_path must have only pg_catalog.
@@ -81,14 +83,15 @@ const ObjectsQuery = `
 	  WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_constraint parent WHERE parent.oid = c.conparentid AND parent.conrelid = c.conrelid))
 	SELECT kind, o.oid, coalesce(parent_oid, 0), table_oid, nspname::text, relname::text, name::text, relkind = 'p', relfilenode, is_not_null, definition, coalesce(privileges, ''), properties,
 	  coalesce(CASE kind WHEN 'column' THEN (SELECT attmissingval::text FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, ''),
-	  coalesce(CASE kind WHEN 'column' THEN (SELECT atthasdef FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, false)
+	  coalesce(CASE kind WHEN 'column' THEN (SELECT atthasdef FROM pg_catalog.pg_attribute WHERE attrelid = table_oid AND attname = name) END, false),
+	  coalesce(CASE kind WHEN 'f' THEN (SELECT confrelid FROM pg_catalog.pg_constraint c WHERE c.oid = o.oid) END, 0)
 	FROM objects o JOIN relations r ON r.oid = table_oid
 	UNION ALL
 	SELECT 'type', t.oid, 0, t.oid, nspname, typname, typname, false, 0, false,
-	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', '', false
+	  ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)::text, coalesce(typacl::text, ''), '', '', false, 0
 	FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype IN ('e', 'd') OR typacl IS NOT NULL
 	UNION ALL
-	SELECT 'function', p.oid, 0, p.oid, nspname, proname, p.oid::regprocedure::text, false, 0, false, hashtextextended(pg_get_functiondef(p.oid), 0)::text, '', '', '', false
+	SELECT 'function', p.oid, 0, p.oid, nspname, proname, p.oid::regprocedure::text, false, 0, false, hashtextextended(pg_get_functiondef(p.oid), 0)::text, '', '', '', false, 0
 	FROM pg_catalog.pg_proc p JOIN schemas n ON n.oid = pronamespace
 	WHERE prokind <> 'a' AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`
 
@@ -203,6 +206,43 @@ func ListChangedTables(initial, current []Object) (oids []uint32) {
 		}
 	}
 	return oids
+}
+
+// IndirectChanges has the changes by which a statement can affect tables that it does not alter.
+type IndirectChanges struct {
+	// FunctionOIDs, TypeOIDs and ViewOIDs have the objects that existed before the statement, and were changed.
+	FunctionOIDs, TypeOIDs, ViewOIDs []uint32
+	// Names has their names, and those of new functions, which can take over calls.
+	Names []string
+	// ReferencedOIDs has the tables that the added, altered and dropped foreign keys reference.
+	ReferencedOIDs []uint32
+}
+
+// ListIndirectChanges compares o.Before with o.After.
+func (o Observation) ListIndirectChanges() (changes IndirectChanges) {
+	before := indexObjects(o.Before)
+	after := indexObjects(o.After)
+	for index, object := range slices.Concat(o.Before, o.After) {
+		if before[object.getKey()].formatState() == after[object.getKey()].formatState() {
+			continue
+		}
+		isOld := index < len(o.Before)
+		switch {
+		case object.Kind == kindForeignKey:
+			changes.ReferencedOIDs = append(changes.ReferencedOIDs, object.ReferencedOID)
+			continue
+		case object.Kind == kindFunction && isOld:
+			changes.FunctionOIDs = append(changes.FunctionOIDs, object.OID)
+		case object.Kind == kindType && isOld:
+			changes.TypeOIDs = append(changes.TypeOIDs, object.OID)
+		case object.Kind == kindRelation && object.Definition == "v" && isOld:
+			changes.ViewOIDs = append(changes.ViewOIDs, object.OID)
+		case object.Kind != kindFunction:
+			continue
+		}
+		changes.Names = append(changes.Names, object.Table)
+	}
+	return changes
 }
 
 // checkExistingObjects rejects a rewrite of a table, the removal of data or of a primary key, and a change of older objects' privileges.

@@ -37,6 +37,16 @@ BEGIN
   RETURN pg_current_xact_id();
 END $$;
 
+-- PostgreSQL classifies a rewritten statement as a SELECT, and a staged one writes another table.
+CREATE OR REPLACE FUNCTION pgland.log_statements(statements text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  statement text;
+BEGIN
+  FOREACH statement IN ARRAY statements LOOP
+    RAISE LOG 'statement of a landing: %', statement;
+  END LOOP;
+END $$;
+
 -- Returns why a role is too powerful to run proposals, or NULL.
 CREATE OR REPLACE FUNCTION pgland.find_role_problem(proposal_role name) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

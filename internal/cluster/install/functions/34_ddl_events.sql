@@ -183,6 +183,10 @@ BEGIN
     command_tables := coalesce(nullif(current_setting('pgland.command_tables', true), ''), '{}');
   END IF;
   IF TG_EVENT = 'ddl_command_start' THEN
+    IF TG_TAG IN ('ALTER TABLE', 'ALTER SCHEMA') AND NOT is_enrolling AND NOT pgland.is_runner() AND NOT current_setting('transaction_read_only')::boolean THEN
+      -- Between the restore of a dump and its adoption, only its name identifies a policy's table.
+      PERFORM pgland.record_policy_table_names() WHERE pgland.has_foreign_oids();
+    END IF;
     IF TG_TAG = 'ALTER TABLE' AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_runner() THEN
       -- DETACH PARTITION CONCURRENTLY hides the partition with a commit that precedes ddl_command_end.
       PERFORM pgland.take_ticket() WHERE strpos(upper(current_query() COLLATE "C"), 'DETACH') > 0;

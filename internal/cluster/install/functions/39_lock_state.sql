@@ -25,13 +25,15 @@ BEGIN
 END $$;
 
 -- Turns on or off the messages in which PostgreSQL sends the client each rewritten query as a node tree, with
--- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs at most FATAL meanwhile.
+-- the wait policies that EXPLAIN omits. They have the level LOG and hold row values, so the server logs at most FATAL meanwhile,
+-- unless pgaudit is on, whose entries have the same level.
 -- It returns a function of watched_oids that the session has called, even if that call failed, or ''.
 CREATE OR REPLACE FUNCTION pgland.set_plan_dumps(secret text, is_enabled boolean, watched_oids oid[]) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET auto_explain.log_min_duration = -1 AS $$
 DECLARE
   new_values text := set_config('debug_print_rewritten', 'off', true);
   called_function text := '';
+  is_audited boolean := lower(current_setting('pgaudit.log', true)) NOT IN ('', 'none') OR current_setting('pgaudit.role', true) <> '';
 BEGIN
   PERFORM pgland.require_secret(secret);
   IF watched_oids IS NOT NULL THEN
@@ -40,7 +42,7 @@ BEGIN
   END IF;
   -- NULL restores the default. A trace that is still running needs the level that set_tracing has set.
   new_values := set_config('log_min_messages', CASE WHEN current_setting('log_min_messages') = 'panic' THEN 'panic' -- See begin_execution.
-      WHEN is_enabled THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
+      WHEN is_enabled AND is_audited IS NOT TRUE THEN 'fatal' WHEN current_setting('auto_explain.log_level', true) = 'info' THEN 'warning' END, true)
     || set_config('client_min_messages', CASE WHEN is_enabled THEN 'log' END, true)
     || set_config('debug_pretty_print', CASE WHEN is_enabled THEN 'off' END, true)
     || set_config('debug_print_rewritten', is_enabled::text, true);

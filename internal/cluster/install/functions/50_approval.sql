@@ -8,7 +8,7 @@
 -- 2. An approval counts only while its review_hash equals the proposal's, which
 --    covers the role, the file and the first rehearsal's counts.
 -- 3. The policy applies when the landing starts. The rule that allowed a
---    landing is then stored as an approval, so a later change does not affect it.
+--    landing is then stored as an approval, so a later change affects only a landing that is suspended or staged during its hold.
 -- 4. Until the landing starts, a person's approval also needs a valid token with which they could have given it.
 -- 5. No rule or setting replaces a requirement that matches the proposal. Each person
 --    counts once, and neither the submitter nor the person for whom it acts counts.
@@ -23,7 +23,7 @@ BEGIN
   RETURN lower(principal);
 END $$;
 
--- The counts of a model.Result. kind is an operation, the kind of an object change, or "effects".
+-- The counts of a model.Result. kind is an operation, the kind of an object change, or "effects". Notifications count as the destination "notify".
 CREATE OR REPLACE FUNCTION pgland.list_result_counts(result jsonb) RETURNS TABLE (target text, kind text, count bigint)
 LANGUAGE sql IMMUTABLE
 BEGIN ATOMIC
@@ -32,6 +32,8 @@ BEGIN ATOMIC
   WHERE (summary -> operation)::bigint > 0
   UNION ALL
   SELECT summary ->> 'destination', 'effects', (summary -> 'count')::bigint FROM jsonb_path_query(result, '$.effects[*] ? (@.count > 0)') summary
+  UNION ALL
+  SELECT 'notify', 'effects', 0 WHERE result @> '{"may_notify": true}'
   UNION ALL
   SELECT change ->> 'name', change ->> 'kind', coalesce((change -> 'row_count')::bigint, 0) FROM jsonb_path_query(result, '$.objects[*]') change;
 END;
@@ -116,7 +118,8 @@ BEGIN
   WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
     AND NOT EXISTS (SELECT FROM pgland.proposals WHERE id = proposal
                       AND pgland.fold_name(approver) IN (pgland.fold_name(submitter), pgland.fold_name(acts_for)))
-    AND (approver IS NULL OR (SELECT state IN ('landed', 'refused') OR state <> 'rehearsed' AND staged_for IS NULL FROM pgland.proposals WHERE id = proposal) OR EXISTS (
+    AND ((SELECT state IN ('landed', 'refused') OR state <> 'rehearsed' AND staged_for IS NULL FROM pgland.proposals WHERE id = proposal)
+      OR rule_name IS NOT NULL AND rule_name = pgland.find_approval_rule(proposal) OR EXISTS (
       SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
         AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
         AND pg_has_role(to_regrole(quote_ident(tokens.role_name)),
@@ -169,6 +172,11 @@ BEGIN
   END IF;
   RETURN pgland.describe_approval(stored);
 END $$;
+
+-- True for a started series or migration that does not meet a requirement which was set since. It is then held, and can be approved.
+-- The planner inlines this function.
+CREATE OR REPLACE FUNCTION pgland.is_started_without_approvers(proposal text, state text, strategy text) RETURNS boolean LANGUAGE sql STABLE
+RETURN CASE WHEN strategy = 'series' AND state IN ('sealing', 'landing') THEN pgland.list_unmet_requirements(proposal) IS NOT NULL ELSE false END;
 
 CREATE OR REPLACE FUNCTION pgland.list_approvers(proposal text) RETURNS text[]
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
@@ -232,3 +240,15 @@ END $$;
 CREATE TRIGGER require_approval BEFORE UPDATE OF state ON pgland.proposals FOR EACH ROW
   WHEN (OLD.state NOT IN ('sealing', 'landing') AND NEW.state IN ('sealing', 'landing', 'landed'))
   EXECUTE FUNCTION pgland.require_approval();
+
+-- The policy can change after a refusal, so only this record tells whether the stored approvals were sufficient.
+CREATE OR REPLACE FUNCTION pgland.record_lacking_approval() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = NEW.id) THEN
+    NEW.lacked_approval := pgland.get_approval(NEW.id) ->> 'state' = 'pending';
+  END IF;
+  RETURN NEW;
+END $$;
+
+CREATE TRIGGER record_lacking_approval BEFORE UPDATE OF state ON pgland.proposals FOR EACH ROW
+  WHEN (OLD.state = 'rehearsed' AND NEW.state = 'refused') EXECUTE FUNCTION pgland.record_lacking_approval();

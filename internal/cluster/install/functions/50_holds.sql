@@ -1,5 +1,5 @@
 -- A hold keeps an approved proposal from landing: the freeze, its requested time, the windows of its tables, or an
--- unattended restart since its request.
+-- unattended restart since its request. A started series or migration is also held while it does not meet a requirement.
 --
 -- Invariants:
 --
@@ -61,8 +61,9 @@ DECLARE
 BEGIN
   SELECT p.series_id, subject.land_at, subject.land_before,
       (SELECT freeze_id FROM pgland.overrides WHERE proposal_id = subject.id) AS overridden_id,
-      (SELECT to_jsonb(f) - 'is_singleton' FROM pgland.freezes f WHERE is_singleton) AS current_freeze,
+      (SELECT to_jsonb(f) - 'is_singleton' - 'request_key' FROM pgland.freezes f WHERE is_singleton) AS current_freeze,
       EXISTS (SELECT FROM pgland.landing_windows) AS has_windows,
+      EXISTS (SELECT FROM pgland.approval_requirements) AND pgland.is_started_without_approvers(subject.id, subject.state, subject.strategy) AS lacks_approvers,
       EXISTS (SELECT FROM pgland.unattended_restarts WHERE subject.id = ANY (held_proposal_ids)) AS precedes_restart
     INTO request FROM pgland.proposals p JOIN pgland.proposals subject ON subject.id = coalesce(p.series_id, p.id) WHERE p.id = proposal;
   periods := multirange(tstzrange(request.land_at, request.land_before)) * multirange(tstzrange(moment, NULL));
@@ -77,6 +78,10 @@ BEGIN
     changes_at := lower(periods);
     hold := jsonb_strip_nulls(jsonb_build_object('until', changes_at, 'windows', window_names, 'cause',
       CASE WHEN changes_at = request.land_at THEN 'time' WHEN changes_at IS NOT NULL THEN 'window' ELSE 'no_window' END));
+  END IF;
+  IF request.lacks_approvers THEN
+    hold := jsonb_build_object('cause', 'requirement', 'next', hold);
+    changes_at := NULL;
   END IF;
   IF request.precedes_restart THEN
     hold := jsonb_build_object('cause', 'restart', 'next', hold);

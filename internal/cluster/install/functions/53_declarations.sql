@@ -30,12 +30,19 @@ RETURNS TABLE (object_oid oid, column_number smallint, object_name text, name_pa
   FROM pg_publication WHERE object_type = 'publication' AND pubname NOT IN ('pgland_keyed', 'pgland_keyless')
 $$;
 
--- Returns an empty value if function_oid is NULL. The settings fix how the constants in a definition are printed.
-CREATE OR REPLACE FUNCTION pgland.compute_definition_digest(function_oid oid) RETURNS bytea
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET standard_conforming_strings = on
+-- Covers a function, those that it calls and, unless trigger_oid is NULL, its trigger. Returns an empty value if function_oid is NULL.
+-- With is_earlier_format it covers only the function. The settings fix how the constants in a definition are printed.
+CREATE OR REPLACE FUNCTION pgland.compute_definition_digest(function_oid oid, trigger_oid oid DEFAULT NULL, is_earlier_format boolean DEFAULT false) RETURNS bytea
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET standard_conforming_strings = on
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex' AS $$
-  SELECT coalesce(sha256(convert_to(pg_get_functiondef(function_oid), getdatabaseencoding())), '')
-$$;
+DECLARE
+  definition text := pg_get_functiondef(function_oid);
+BEGIN
+  IF definition IS NOT NULL AND NOT is_earlier_format THEN
+    definition := ROW(definition, pg_get_triggerdef(trigger_oid), pgland.describe_called_functions(function_oid))::text;
+  END IF;
+  RETURN coalesce(sha256(convert_to(definition, getdatabaseencoding())), '');
+END $$;
 
 -- Returns the declarations that are in effect. Every role can call it, because it returns only names from the catalog.
 CREATE OR REPLACE FUNCTION pgland.list_declarations() RETURNS TABLE (kind text, object_name text, object_oid oid, table_name text, column_name text)
@@ -46,7 +53,7 @@ BEGIN
         CASE WHEN d.object_type IN ('table', 'column') THEN pgland.format_table_name(o.name_parts[1], o.name_parts[2]) END, o.name_parts[3]::text
       FROM pgland.declarations d, LATERAL (
         SELECT * FROM pgland.list_declarable_objects(d.object_type) c WHERE c.object_oid = d.object_oid AND c.column_number = d.column_number OFFSET 0) o
-      WHERE o.object_name = d.object_name AND pgland.compute_definition_digest(o.function_oid) = d.definition_digest;
+      WHERE o.object_name = d.object_name AND pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END) = d.definition_digest;
   END IF;
 END $$;
 
@@ -76,3 +83,9 @@ END $$;
 
 CREATE TRIGGER record_removal AFTER DELETE ON pgland.declarations FOR EACH ROW
   WHEN (OLD.object_oid IS NOT NULL AND OLD.object_type IN ('table', 'column', 'trigger', 'function')) EXECUTE FUNCTION pgland.record_declaration_removal();
+
+-- The declarations that an earlier version stored. They are found by name, because a restore can have changed the OIDs.
+UPDATE pgland.declarations d SET definition_digest = pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END)
+FROM (SELECT DISTINCT object_type FROM pgland.declarations WHERE definition_digest <> '') t, pgland.list_declarable_objects(t.object_type) o
+WHERE d.object_oid IS NOT NULL AND d.object_type = t.object_type AND d.object_name = o.object_name
+  AND d.definition_digest = CASE WHEN d.object_name = o.object_name THEN pgland.compute_definition_digest(o.function_oid, NULL, true) END;

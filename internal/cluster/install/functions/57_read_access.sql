@@ -74,8 +74,8 @@ BEGIN
 END $$;
 
 -- Returns an object of which the role of proposal can now read less than it could, or NULL. refusal_object considers
--- only the access that the refusal's text can have used. A dropped object counts if the proposal can have used it.
-CREATE OR REPLACE FUNCTION pgland.find_lost_access(proposal text, OUT lost_object text, OUT refusal_object text)
+-- only the access that the refusal's text can have used, and used_object only the objects that the proposal can have used. A dropped object counts if the proposal can have used it.
+CREATE OR REPLACE FUNCTION pgland.find_lost_access(proposal text, OUT lost_object text, OUT refusal_object text, OUT used_object text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   identity text := pgland.get_database_identity();
@@ -85,14 +85,39 @@ BEGIN
   SELECT coalesce(series_id, id), role_name INTO owner_id, reader FROM pgland.proposals WHERE id = proposal;
   WITH links AS (SELECT * FROM pgland.proposal_read_access WHERE proposal_id = owner_id),
   earlier AS MATERIALIZED (
-    SELECT id, o.*, CASE WHEN database_identity = identity THEN object_oid::text ELSE object_name END AS key
+    SELECT id, o.*, CASE WHEN database_identity = identity THEN object_oid::text ELSE object_name END AS key,
+      EXISTS (SELECT FROM links WHERE used_oids IS NULL OR object_oid = ANY (used_oids)) AS is_used
     FROM pgland.read_access, jsonb_to_recordset(objects) o (object_oid oid, object_name text, column_names name[], restriction text)
     WHERE id = ANY (ARRAY(SELECT read_access_id FROM links))),
   present AS MATERIALIZED (SELECT *, unnest(ARRAY[object_oid::text, object_name]) AS key FROM pgland.list_read_access(reader))
-  SELECT min(e.object_name), min(e.object_name) FILTER (WHERE e.id = ALL (SELECT read_access_id FROM links WHERE is_refusal_source))
-  INTO lost_object, refusal_object FROM earlier e LEFT JOIN present p USING (key)
-  WHERE CASE WHEN p.key IS NULL THEN EXISTS (SELECT FROM links WHERE used_oids IS NULL OR e.object_oid = ANY (used_oids))
+  SELECT min(e.object_name), min(e.object_name) FILTER (WHERE e.id = ALL (SELECT read_access_id FROM links WHERE is_refusal_source)),
+    min(e.object_name) FILTER (WHERE e.is_used)
+  INTO lost_object, refusal_object, used_object FROM earlier e LEFT JOIN present p USING (key)
+  WHERE CASE WHEN p.key IS NULL THEN e.is_used
              ELSE (p.column_names IS NULL OR p.column_names @> e.column_names) IS NOT TRUE OR (p.restriction IS NULL OR p.restriction = e.restriction) IS NOT TRUE END;
+END $$;
+
+-- Returns a table that the role of proposal cannot read in full, and whose values an error can quote, or NULL. error_table is the
+-- schema and name in the error. function_oids has the trigger functions and SECURITY DEFINER functions in its context: the first kind
+-- sees its table's rows, and the second what its owner can read. object_oids is that of add_read_access.
+CREATE OR REPLACE FUNCTION pgland.find_unreadable_error_source(proposal text, error_table text, function_oids oid[], object_oids oid[]) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  role_oid oid;
+  owner_id text;
+  is_any_used boolean;
+BEGIN
+  SELECT to_regrole(quote_ident(role_name)), coalesce(series_id, id), object_oids IS NULL OR rehearsal_count = 0 AND object_oids = '{}'
+  INTO role_oid, owner_id, is_any_used FROM pgland.proposals WHERE id = proposal;
+  is_any_used := is_any_used OR EXISTS (SELECT FROM pgland.proposal_read_access WHERE proposal_id = owner_id AND used_oids IS NULL);
+  object_oids := object_oids || ARRAY(SELECT unnest(used_oids) FROM pgland.proposal_read_access WHERE proposal_id = owner_id);
+  RETURN (
+    SELECT min(root::text) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, coalesce(pg_partition_root(c.oid), c.oid::regclass) root
+    WHERE relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't' AND pgland.is_user_schema(nspname)
+      AND (nspname || '.' || relname = error_table OR (is_any_used OR ARRAY[c.oid, root::oid] && object_oids) AND (
+        EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = ANY (function_oids))
+        OR EXISTS (SELECT FROM pg_proc p WHERE p.oid = ANY (function_oids) AND prosecdef AND has_any_column_privilege(proowner, c.oid, 'SELECT'))))
+      AND NOT pgland.can_role_read_table(role_oid, root));
 END $$;
 
 -- The proposals that an earlier version stored.

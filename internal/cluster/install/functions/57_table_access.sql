@@ -33,10 +33,11 @@ BEGIN
       WHERE CASE WHEN table_oids ? name AND (table_oids ->> name)::oid IS DISTINCT FROM table_oid
                  THEN (NOT is_landed OR number = (SELECT max(number) FROM rehearsed)) AND identity = pgland.get_database_identity() END)
       -- A dump renumbers the columns, so nothing tells which stored one was dropped.
-      OR has_same_numbers IS FALSE AND EXISTS (
-        SELECT FROM pgland.column_drops WHERE (schema_name, table_name) = ((parse_ident(name))[1], (parse_ident(name))[2]) AND dropped_at > earliest_drop)
-      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid, has_same_numbers) END
+      OR has_same_numbers IS FALSE AND has_recent_drop
+      THEN '{}' ELSE pgland.describe_column_access(readers, table_oid, has_same_numbers) || jsonb_build_object('has_recent_drop', has_recent_drop) END
     FROM unnest(qualified_names, are_landed) WITH ORDINALITY listed (name, is_landed, position), pgland.find_table_oid(name) table_oid,
-      (SELECT bool_and(identity = pgland.get_database_identity()) FROM rehearsed) original (has_same_numbers)
+      (SELECT bool_and(identity = pgland.get_database_identity()) FROM rehearsed) original (has_same_numbers),
+      LATERAL (SELECT EXISTS (
+        SELECT FROM pgland.column_drops WHERE (schema_name, table_name) = ((parse_ident(name))[1], (parse_ident(name))[2]) AND dropped_at > earliest_drop)) drops (has_recent_drop)
     ORDER BY position);
 END $$;

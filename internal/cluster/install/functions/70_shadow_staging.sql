@@ -214,6 +214,14 @@ BEGIN
   RETURN proposal_role;
 END $$;
 
+-- True if get_reading_role would now reject a table that job has copied or logged. The role could still read those values in the job's tables.
+CREATE OR REPLACE FUNCTION pgland_shadow.has_lost_read_access(job pgland_shadow.jobs) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pgland_shadow.relations JOIN pg_class c ON c.oid = coalesce(pg_partition_root(live_oid)::oid, live_oid)
+    WHERE job_id = job.id AND kind IN ('table', 'log') AND relkind IN ('r', 'p') AND NOT pgland.can_role_read_table(to_regrole(quote_ident(job.role_name)), c.oid));
+END $$;
+
 CREATE OR REPLACE FUNCTION pgland_shadow.format_collation(collation_oid oid) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN collation_oid = 0 THEN '' ELSE ' COLLATE ' || collation_oid::regcollation::text END;
 

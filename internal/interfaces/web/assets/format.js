@@ -90,9 +90,10 @@ export function createStateBadge(proposal) {
 // describeApproval returns who approved a proposal, or undefined.
 export function describeApproval({ approval, state, series }) {
   const approvers = approval?.approvers?.join(", ") ?? approval?.approver;
-  // The record of a refused proposal does not say whether its approvals were sufficient.
+  // An earlier version's record of a refused proposal does not say whether its approvals were sufficient.
   const isKnownComplete = state !== "refused" || series?.landed_part_count > 0;
-  return { approved: isKnownComplete ? `approved by ${approvers}` : `approvals before the refusal: ${approvers}`, automatic: `approved by rule ${approval?.rule}` }[approval?.state];
+  return { approved: isKnownComplete ? `approved by ${approvers}` : `approvals before the refusal: ${approvers}`, automatic: `approved by rule ${approval?.rule}`,
+    insufficient: `approvals before the refusal: ${approvers ?? `rule ${approval?.rule}`} (not sufficient)` }[approval?.state];
 }
 
 // The promised limit on a customer's wait for a landing.

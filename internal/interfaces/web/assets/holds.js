@@ -22,6 +22,8 @@ function describeCause({ cause, until, windows, freeze }) {
       return `the freeze by ${freeze.principal} has ended`;
     case "restart":
       return "another \"pgland land\", because PostgreSQL restarted unobserved";
+    case "requirement":
+      return "it has the approvers of a new requirement";
     case "time":
       return `its requested time, ${formatTime(until)}`;
     case "window":

@@ -42,7 +42,7 @@ function createOutcome(proposal, identity, events) {
     const blocker = findApprovalBlocker(proposal, identity);
     const { approvers = [], unmet_requirements: requirements = [] } = proposal.approval;
     const lapsedApprover = events.find(({ action, actor }) => action === "approved" && !approvers.some((name) => name.toLowerCase() === actor.toLowerCase()))?.actor;
-    return createBanner("warning", `Waiting for ${blocker ? "approval by another person" : "your approval"}. Nothing is written yet.`,
+    return createBanner("warning", `Waiting for ${blocker ? "approval by another person" : "your approval"}. ${proposal.series?.landed_part_count > 0 ? "Its landed parts stay." : "Nothing is written yet."}`,
       `${summarizeResult(proposal)} ${describeDelay(proposal) ?? (proposal.land_requested ? "It lands as soon as it is approved." : "")}`,
       approvers.length > 0 && `Approved so far by ${approvers.join(", ")}.`,
       ...requirements.map(describeRequirement),

@@ -22,6 +22,8 @@ export function countResultWrites({ tables }) {
   return (tables ?? []).reduce((sum, table) => sum + countWrites(table), 0);
 }
 
+const notificationWarning = "It can send notifications, by NOTIFY, a logical message or code that is not analyzed.";
+
 // summarizeResult states what an approval or a landing allows.
 export function summarizeResult(proposal) {
   if (!proposal.rehearsal) {
@@ -34,7 +36,7 @@ export function summarizeResult(proposal) {
     : proposal.series && !proposal.series.is_migration ? `; each total may be lower, or higher by ${proposal.drift_percent ?? 0}%`
     : proposal.drift_percent ? `; each count may differ by ${proposal.drift_percent}% at the landing` : "";
   // Such an entry stands for all schema steps of a table, which describeMigrationScope counts.
-  const objectCount = (objects ?? []).filter(({ kind }) => kind !== "schema_step" || !proposal.series).length;
+  const objectCount = (objects ?? []).filter(({ kind }) => !["schema_step", "affected_table"].includes(kind) || !proposal.series).length;
   const objectWarning = objectCount > 0 ? ` It also changes ${formatQuantity(objectCount, "other object")}, which no undo reverts.` : "";
   const undoWarning = proposal.is_erasure ? " It is an erasure: its file and rows are removed after the landing, so no undo will be possible."
     : proposal.series?.is_migration ? describeMigrationScope(proposal)
@@ -42,7 +44,7 @@ export function summarizeResult(proposal) {
     : !proposal.rehearsal.result.has_all_rows || proposal.rehearsal.result.has_wide_row || proposal.strategy === "shadow" ? " No undo will be possible, because its rows will not be stored."
     : (tables ?? []).filter(({ samples, hidden_columns: hiddenColumns }) => (!samples || hiddenColumns) && !proposal.redacted).map(({ table }) =>
       ` Your role cannot read all of ${table}. Unless only triggers write it, an undo needs a role that can.`).join("");
-  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${objectWarning}${undoWarning}`;
+  return `It writes ${formatQuantity(rowCount, "row")} in ${formatQuantity(tables?.length ?? 0, "table")} and sends ${formatQuantity(effectCount, "effect")}${drift}.${proposal.rehearsal.result.may_notify ? ` ${notificationWarning}` : ""}${objectWarning}${undoWarning}`;
 }
 
 // Every line of SQL is shown. Of long COPY data, the page shows the first lines, and more on request.
@@ -140,10 +142,12 @@ export function createRowsCard(proposal) {
   return result && createCard(["Rows", createSubtitle(origin)],
     result.tables?.length ? result.tables.map((table) => createTableReport(table, findRehearsed(table), proposal)) : element("p.empty", "No row is written."),
     result.objects?.map(createObjectReport),
+    proposal.rehearsal?.result.may_notify && element("p.muted", notificationWarning),
+    result.hidden_rows_cause && element("p.muted", result.hidden_rows_cause),
     hasStoredRows(proposal) && element("p.page-links", element("a", { id: "all-rows", href: `/proposals/${proposal.id}/rows` }, proposal.state === "refused" || proposal.series ? "All rows of the rehearsal" : "All rows")));
 }
 
-const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence", schema_step: "schema change" };
+const objectChangeLabels = { created_table: "new table", refreshed_view: "refreshed view", advanced_sequence: "advanced sequence", schema_step: "schema change", affected_table: "affected indirectly" };
 
 function createObjectReport({ kind, name, row_count: rowCount, next_value: nextValue }) {
   return element("div.item", element("h3", element("code", name), createBadge("neutral", objectChangeLabels[kind]),

@@ -1,0 +1,287 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/control/approval"
+	"github.com/pgland/pgland/internal/control/auth"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+	"github.com/pgland/pgland/model"
+)
+
+func (h *harness) setPolicy(isRequired bool, rules approval.RuleSet) {
+	h.t.Helper()
+	require.NoError(h.t, approval.SetPolicy(h.ctx, pgtest.Connect(h.t, h.GetDatabaseURL()), approval.Change{IsRequired: &isRequired, Rules: &rules}))
+}
+
+func TestRequirementCoversAMigrationThatAffectsItsTableIndirectly(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`GRANT CREATE ON SCHEMA public TO app; BEGIN; SET LOCAL ROLE app;
+		CREATE TYPE side AS ENUM ('debit'); CREATE DOMAIN required_side AS side NOT NULL;
+		CREATE TYPE tag AS ENUM ('a'); CREATE TYPE tagged AS (tags tag[]); CREATE TYPE mood AS ENUM ('b'); CREATE TYPE shade AS ENUM ('c');
+		CREATE TABLE shades (value shade);
+		CREATE FUNCTION "Get Rate"() RETURNS int RETURN 1;
+		CREATE FUNCTION get_minimum() RETURNS int RETURN 1;
+		CREATE VIEW minimums AS SELECT get_minimum() AS value;
+		CREATE FUNCTION compute_fee(amount bigint) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN amount * "Get Rate"() + (TABLE minimums); END$$;
+		CREATE FUNCTION get_default() RETURNS int RETURN 1;
+		CREATE FUNCTION compute_fees() RETURNS int RETURN 1;
+		CREATE TABLE ledger (id int PRIMARY KEY, side required_side, labels tagged, shading shades, fee int DEFAULT get_default());
+		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.fee := COMPUTE_FEE(NEW.id); RETURN NEW; END $$;
+		CREATE TRIGGER set_fee BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION set_fee();
+		CREATE TABLE notes (id int PRIMARY KEY, ledger_id int CONSTRAINT note_entry REFERENCES ledger, mood mood, rank int DEFAULT compute_fees()); COMMIT`)
+	h.setPolicy(false, approval.RuleSet{Requirements: []approval.Requirement{{Name: "ledger", Tables: []string{"ledger"}}}})
+	for source, isCovered := range map[string]bool{
+		`CREATE OR REPLACE FUNCTION compute_fee(amount bigint) RETURNS int RETURN 0`: true,
+		`CREATE FUNCTION compute_fee(amount int) RETURNS int RETURN 0`:               true,
+		`CREATE OR REPLACE FUNCTION "Get Rate"() RETURNS int RETURN 0`:               true,
+		`CREATE OR REPLACE FUNCTION get_minimum() RETURNS int RETURN 0`:              true,
+		`CREATE OR REPLACE FUNCTION get_default() RETURNS int RETURN 0`:              true,
+		`CREATE OR REPLACE VIEW minimums AS SELECT 0 AS value`:                       true,
+		`ALTER TYPE side RENAME VALUE 'debit' TO 'credit'`:                           true,
+		`ALTER TYPE tag RENAME VALUE 'a' TO 'z'`:                                     true,
+		`ALTER TYPE shade RENAME VALUE 'c' TO 'z'`:                                   true,
+		`CREATE TABLE disputes (id int PRIMARY KEY REFERENCES ledger)`:               true,
+		`ALTER TABLE notes DROP CONSTRAINT note_entry`:                               true,
+		`CREATE OR REPLACE FUNCTION compute_fees() RETURNS int RETURN 0`:             false,
+		`CREATE FUNCTION get_other() RETURNS int RETURN 0`:                           false,
+		`ALTER TYPE mood RENAME VALUE 'b' TO 'z'`:                                    false,
+		`ALTER TABLE notes ADD body text`:                                            false,
+	} {
+		proposal := h.rehearseAfter("", "-- pgland:migration\n"+source)
+		require.Equal(t, model.StateRehearsed, proposal.State, "%s: %s", source, encodeJSON(t, proposal.Verdict))
+		assert.Equal(t, isCovered, proposal.NeedsApproval(), source)
+	}
+}
+
+func TestRuleCoversNotificationsOnlyByTheDestinationNotify(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('jobs', 'x'); RETURN NULL; END $$;
+		CREATE FUNCTION emit_message() RETURNS pg_lsn LANGUAGE sql AS $$ SELECT pg_logical_emit_message(true, 'jobs', 'x') $$;
+		CREATE TRIGGER announce AFTER INSERT ON accounts EXECUTE FUNCTION announce()`)
+	const updateSQL = `UPDATE accounts SET balance = balance + 1 WHERE id = 1;`
+	rule := approval.Rule{Name: "small", Principals: []string{"*"}, Tables: []string{"*"}, MaxRows: 20}
+	h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{rule}})
+	var ids []string
+	for source, mayNotify := range map[string]bool{
+		updateSQL:                                                        false,
+		updateSQL + `NOTIFY jobs, 'refresh'`:                             true,
+		`INSERT INTO accounts VALUES (11, 0)`:                            true,
+		updateSQL + `DO $$ BEGIN NOTIFY jobs; END $$`:                    true,
+		updateSQL + `SELECT emit_message()`:                              true,
+		updateSQL + `DO $$ BEGIN EXECUTE reverse('sboj YFITON'); END $$`: true,
+	} {
+		proposal := h.rehearseAfter("", source)
+		assert.Equal(t, mayNotify, proposal.NeedsApproval(), source)
+		assert.Equal(t, mayNotify, strings.Contains(encodeJSON(t, proposal), `"may_notify":true`), source)
+		ids = append(ids, proposal.ID)
+	}
+	rule.Destinations = []string{"notify"}
+	h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{rule}})
+	for _, id := range ids {
+		assert.Contains(t, h.getProposalJSON(id), `"rule":"small"`)
+	}
+}
+
+func TestNewRequirementHoldsAStartedSeriesOrMigrationUntilItIsApproved(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]string{
+		"series":    "-- pgland:batch wallets\nUPDATE wallets SET points = points + 1",
+		"migration": "-- pgland:migration\nALTER TABLE wallets ADD note text; UPDATE wallets SET points = points + 1 WHERE id = 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0); INSERT INTO wallets SELECT generate_series(1, 100); ALTER TABLE wallets OWNER TO app`)
+			rehearsed := h.rehearseAfter("", source)
+			blocker := pgtest.Connect(t, h.GetDatabaseURL())
+			_, err := blocker.Exec(h.ctx, `BEGIN; SELECT FROM wallets WHERE id = 1 FOR UPDATE`)
+			require.NoError(t, err)
+			_, err = h.api.RequestLanding(h.ctx, rehearsed.ID)
+			require.NoError(t, err)
+			h.waitForSQL(`SELECT EXISTS (SELECT FROM pgland.proposals WHERE series_id = $1 AND state = 'landing')`, rehearsed.ID)
+			h.setPolicy(false, approval.RuleSet{Requirements: []approval.Requirement{{Name: "wallets", Tables: []string{"wallets"}}}})
+			_, err = blocker.Exec(h.ctx, `COMMIT`)
+			require.NoError(t, err)
+			h.waitForSQL(`SELECT bool_and(held_since IS NOT NULL) OR bool_and(state = 'landed') FROM pgland.proposals WHERE $1 IN (id, series_id) AND (id = $1 OR state = 'rehearsed')`, rehearsed.ID)
+			require.Zero(t, h.queryInteger(`SELECT sum(points) FROM wallets`))
+			page, err := h.api.ListProposals(h.ctx, client.ListOptions{NeedsApproval: true})
+			require.NoError(t, err)
+			require.Len(t, page.Proposals, 1)
+			require.Contains(t, page.Proposals[0].Progress, "waiting for approval")
+
+			token, err := auth.CreateToken(h.ctx, blocker, auth.TokenRequest{Principal: "grace", Kind: auth.KindPerson, Role: "app"})
+			require.NoError(t, err)
+			h.runAs(token.Secret, 0, "approve", rehearsed.ID)
+			h.landWithReason(rehearsed.ID, "")
+			assert.NotZero(t, h.queryInteger(`SELECT sum(points) FROM wallets`))
+		})
+	}
+}
+
+func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	agent := h.newAgentClient()
+	h.execute(`CREATE TABLE mailings (email text UNIQUE); INSERT INTO mailings SELECT email FROM users;
+		CREATE FUNCTION add_mailing() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+		  IF NEW.plan = 'unique' THEN INSERT INTO mailings VALUES (NEW.email); END IF; RETURN NULL; END $$;
+		CREATE TRIGGER add_mailing AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION add_mailing();
+		CREATE FUNCTION "Validate"() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  IF NEW.plan = 'raise' THEN RAISE 'invalid plan for %', NEW.email; END IF;
+		  IF NEW.plan = 'literal' THEN RAISE 'the plan isn''t offered'; END IF; RETURN NEW; END $$;
+		CREATE TRIGGER validate BEFORE UPDATE ON users FOR EACH ROW EXECUTE FUNCTION "Validate"();
+		CREATE FUNCTION get_number() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT email::int FROM users';
+		CREATE TABLE devices (serial_number text, user_id int NOT NULL REFERENCES users ON DELETE SET NULL); INSERT INTO devices VALUES ('s3cret-device', 4);
+		CREATE TABLE limits (id int PRIMARY KEY, amount int); INSERT INTO limits VALUES (1, 1); GRANT SELECT, UPDATE ON limits TO agent;
+		CREATE FUNCTION check_limit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the limit % is too high', NEW.amount; END $$;
+		CREATE TRIGGER check_limit BEFORE UPDATE ON limits FOR EACH ROW EXECUTE FUNCTION check_limit()`)
+	for source, expectedText := range map[string]string{
+		`UPDATE users SET plan = 'unique' WHERE id = 1`:    "mailings_email_key",
+		`UPDATE users SET plan = 'raise' WHERE id = 1`:     "the details are hidden",
+		`SELECT get_number()`:                              "the details are hidden",
+		`DELETE FROM users WHERE id = 4`:                   "violates not-null constraint",
+		`UPDATE users SET plan = 'literal' WHERE id = 1`:   "the plan isn't offered",
+		`UPDATE limits SET amount = 77`:                    "the limit 77 is too high",
+		`DO $$ BEGIN PERFORM plan::int FROM users; END $$`: `"free"`,
+	} {
+		refused, err := agent.Run(h.ctx, client.Submission{Source: source}, nil)
+		require.NoError(t, err)
+		require.Equal(t, model.ReasonSQLError, refused.Reason, source)
+		assert.Contains(t, refused.Verdict.Refusal.Message, expectedText, source)
+		assert.NotContains(t, h.readAllResponses(agent, refused.ID), secretText, source)
+	}
+
+	rehearsed, err := agent.Rehearse(h.ctx, client.Submission{Source: `UPDATE users SET plan = CASE nickname WHEN 'late' THEN 'unique' ELSE plan END WHERE id = 2`}, nil)
+	require.NoError(t, err)
+	h.execute(`UPDATE users SET nickname = 'late' WHERE id = 2`)
+	refused, err := agent.Land(h.ctx, rehearsed.ID, nil)
+	require.NoError(t, err)
+	assert.Equal(t, model.ReasonSQLError, refused.Reason)
+	assert.NotContains(t, h.readAllResponses(agent, refused.ID), secretText)
+
+	h.execute(`GRANT SELECT ON ALL TABLES IN SCHEMA public TO app`)
+	assert.Contains(t, h.runSource(`UPDATE users SET plan = 'unique' WHERE id = 1`).Verdict.Refusal.Message, secretText)
+}
+
+func TestRevokeHidesRefusalsFailingRowsAndPayloads(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE contacts (id int, phone text); INSERT INTO contacts VALUES (1, 's3cret-old');
+		CREATE TABLE subscribers (email text PRIMARY KEY, visit_count int); INSERT INTO subscribers VALUES ('s3cret-address', 0); CREATE TABLE notes (id int);
+		ALTER TABLE contacts OWNER TO postgres; ALTER TABLE subscribers OWNER TO postgres; ALTER TABLE notes OWNER TO postgres; GRANT SELECT, UPDATE ON contacts, subscribers, notes TO app`)
+	const updateSQL = "UPDATE subscribers SET visit_count = visit_count + 1;\n"
+	overwriteID := h.rehearseAfter("", `UPDATE contacts SET phone = 'unknown' WHERE id = 1`).ID
+	h.execute(`UPDATE contacts SET phone = 's3cret-new'`)
+	h.landWithReason(overwriteID, model.ReasonOverwrite)
+	ids := map[string]string{
+		"overwrite": overwriteID,
+		"target":    h.runSource("-- pgland:target accounts\n" + updateSQL).ID,
+		"check":     h.runSource("UPDATE accounts SET balance = balance + 1;\n-- pgland:check c\nSELECT email FROM subscribers").ID,
+		"effect":    h.requireLanded(updateSQL + "-- pgland:effect webhook\nSELECT email AS idempotency_key, to_jsonb(s) AS payload FROM subscribers s").ID,
+	}
+	assertVisibility := func(sql string, isVisible bool) {
+		h.execute(sql)
+		for name, id := range ids {
+			assert.Equal(t, isVisible, strings.Contains(h.getProposalJSON(id), secretText), "%s after %s", name, sql)
+		}
+		deliveries, err := h.api.ListDeliveries(h.ctx, client.DeliveryOptions{})
+		require.NoError(t, err)
+		assert.Equal(t, isVisible, strings.Contains(encodeJSON(t, deliveries), secretText), "deliveries after %s", sql)
+	}
+	assertVisibility(`REVOKE SELECT ON notes FROM app`, true)
+	assertVisibility(`REVOKE SELECT ON contacts, subscribers FROM app`, false)
+	assertVisibility(`GRANT SELECT ON contacts, subscribers TO app`, true)
+}
+
+func TestRevokeRemovesTheCopyOfAPausedLanding(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow)
+	h.execute(walletsSQL + `; ALTER TABLE wallets OWNER TO postgres; GRANT SELECT, UPDATE ON wallets TO app`)
+	id := h.rehearseAfter("", "-- pgland:title points"+failpoint.ShadowTitleSuffix+"\nUPDATE wallets SET points = points + 1").ID
+	_, err := h.api.Pause(h.ctx, id)
+	require.NoError(t, err)
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForProgress(id, "^staged 0% of about .* rows; paused by ")
+	const hasCopySQL = `EXISTS (SELECT FROM pg_class WHERE relnamespace = 'pgland_shadow'::regnamespace AND starts_with(relname, 'copy_') AND relkind = 'r')`
+	h.waitForSQL(`SELECT ` + hasCopySQL)
+	h.execute(`REVOKE SELECT ON wallets FROM app`)
+	h.waitForSQL(`SELECT NOT ` + hasCopySQL)
+	_, _ = h.api.Resume(h.ctx, id) // It may be refused already.
+	h.waitForSQL(`SELECT state = 'refused' FROM pgland.proposals WHERE id = $1`, id)
+	assert.Zero(t, h.queryInteger(`SELECT sum(points) FROM wallets`))
+}
+
+func TestForgetRemovesTheFilesOfAMigrationsParts(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`ALTER TABLE accounts OWNER TO app`)
+	id := h.requireLanded("-- pgland:migration\nALTER TABLE accounts ADD note text; UPDATE accounts SET note = 's3cret' WHERE id = 1").ID
+	_, err := h.api.Forget(h.ctx, id)
+	require.NoError(t, err)
+	parts, err := h.api.ListProposals(h.ctx, client.ListOptions{SeriesID: id})
+	require.NoError(t, err)
+	require.Len(t, parts.Proposals, 2)
+	for _, part := range parts.Proposals {
+		assert.NotContains(t, h.getProposalJSON(part.ID), secretText)
+	}
+}
+
+func TestUnreadableErasureDoesNotBlockTheOthers(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	var ids []string
+	for range 2 {
+		ids = append(ids, h.requireLanded(`UPDATE accounts SET balance = balance + 1 WHERE id = 1`).ID)
+	}
+	h.execute(`UPDATE pgland.verdicts SET result = jsonb_set(result, '{encrypted}', '"AAAA"') WHERE proposal_id = '` + ids[0] + `';
+		INSERT INTO pgland.erasures SELECT id FROM pgland.proposals ORDER BY sequence_number`)
+	h.waitForSQL(`SELECT bool_and(forgotten_by IS NOT NULL AND encrypted_source = '') FROM pgland.proposals`)
+}
+
+func TestServerLogOmitsTheMessageOfAnInternalError(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	refused := h.runSource(`DO $$ BEGIN RAISE data_corrupted USING MESSAGE = 's3cret'; END $$`)
+	require.Equal(t, model.ReasonInternalError, refused.Reason)
+	log, err := os.ReadFile(h.Servers[0].LogPath)
+	require.NoError(t, err)
+	assert.Contains(t, string(log), "XX001")
+	assert.NotContains(t, string(log), secretText)
+}
+
+func TestStatementLogHasStagedAndDynamicStatements(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow)
+	h.execute(walletsSQL)
+	h.execute(`ALTER ROLE app SET log_statement = 'mod'`)
+	countLogLines := func(text string) (count int) {
+		for _, node := range h.Nodes {
+			log, err := os.ReadFile(node.LogPath)
+			require.NoError(t, err)
+			count += strings.Count(string(log), text)
+		}
+		return count
+	}
+	staged := h.requireLanded("-- pgland:title points" + failpoint.ShadowTitleSuffix + "\nUPDATE wallets SET points = points + 7700001")
+	require.Equal(t, model.StrategyShadow, staged.Strategy)
+	assert.NotZero(t, countLogLines("UPDATE wallets SET points = points + 7700001"))
+	const dynamicSQL = `DO $$ BEGIN EXECUTE 'UPDATE ' || reverse('stnuocca') || ' SET balance = balance + 1'; RAISE LOG 'entry %', 7700002 + 1; END $$;`
+	h.requireLanded(dynamicSQL + `UPDATE accounts SET balance = balance + 7700004 WHERE id = 1`)
+	assert.NotZero(t, countLogLines("balance + 7700004"))
+
+	t.Log("pgaudit's entries have the level of RAISE LOG.")
+	require.Zero(t, countLogLines("entry 7700003"))
+	h.execute(`ALTER ROLE app SET pgaudit.log = 'write'`)
+	h.requireLanded(dynamicSQL)
+	assert.NotZero(t, countLogLines("entry 7700003"))
+}
