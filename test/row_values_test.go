@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -123,4 +124,18 @@ func TestUndoWorksAfterACrashAndAFailoverRightAfterTheCommit(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, model.StateLanded, h.runSource(file.Source).State)
 	assert.EqualValues(t, 991, h.queryInteger(`SELECT count(*) FROM accounts WHERE balance = id`))
+}
+
+func TestExportHasEveryRowAndTheColumnsOfEveryTable(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	id := h.rehearseAfter("", `INSERT INTO accounts SELECT generate_series(11, 1210), 5; INSERT INTO totals VALUES (7)`).ID
+	exported, err := h.api.ExportRows(h.ctx, id, client.RowFilter{})
+	require.NoError(t, err)
+	lines := strings.Split(strings.TrimSpace(string(exported)), "\r\n")
+	require.Len(t, slices.Compact(lines), 1202)
+	require.Contains(t, lines[0], `"after.balance","before.amount"`)
+	exported, err = h.api.ExportRows(h.ctx, id, client.RowFilter{Key: "amount=7"})
+	require.NoError(t, err)
+	require.Equal(t, `"table","operation","key","before.amount","after.amount"`, strings.Split(string(exported), "\r\n")[0])
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/model"
 )
 
@@ -168,7 +169,7 @@ func (d *dispatcher) attemptDelivery(ctx context.Context, claim *claim) result {
 	ctx, cancel := context.WithTimeout(ctx, d.destination.Timeout.Duration())
 	defer cancel()
 	startedAt := time.Now()
-	outcome := d.sender.sendEffect(ctx, claim.effect, func(ctx context.Context) error { return d.recordSubmission(ctx, claim) })
+	outcome := d.sendEffect(ctx, claim)
 	d.outbox.metrics.attemptDuration.WithLabelValues(d.name).Observe(time.Since(startedAt).Seconds())
 	failpoint.Inject("outbox_after_send")
 	backoff := clock.Backoff{MinDelay: minRetryDelay, MaxDelay: d.outbox.maxRetryDelay}
@@ -200,4 +201,21 @@ func (d *dispatcher) recordSubmission(ctx context.Context, claim *claim) error {
 		return errClaimLost
 	}
 	return ctx.Err()
+}
+
+// sendEffect turns a panic of the sender into a failed attempt, which is in doubt if the sender had announced its irreversible step.
+func (d *dispatcher) sendEffect(ctx context.Context, claim *claim) (sent outcome) {
+	failedState := model.DeliveryPending
+	err := panics.Call(func() error {
+		sent = d.sender.sendEffect(ctx, claim.effect, func(ctx context.Context) error {
+			failedState = model.DeliveryInDoubt
+			return d.recordSubmission(ctx, claim)
+		})
+		return nil
+	})
+	if recovered := panics.Find(err); recovered != nil {
+		d.outbox.logger.Error("a delivery panicked", "destination", d.name, "value", recovered.Value, "stack", recovered.Stack)
+		return outcome{state: failedState, err: recovered}
+	}
+	return sent
 }

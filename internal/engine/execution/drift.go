@@ -76,7 +76,7 @@ func compareCounts(expected, actual map[countName]int64, limit proposal.Drift) e
 				Hint:    "Narrow the change, or raise the limit in `-- pgland:drift max N`.",
 			}
 		}
-		allowance := int64(float64(expected[name]) * limit.Percent / 100)
+		allowance := computeAllowance(expected[name], limit.Percent)
 		difference := max(actual[name]-expected[name], expected[name]-actual[name])
 		if difference <= allowance && (actual[name] == 0) == (expected[name] == 0) {
 			continue
@@ -91,12 +91,17 @@ func compareCounts(expected, actual map[countName]int64, limit proposal.Drift) e
 	return nil
 }
 
+// computeAllowance returns percent of count, up to a value to which a count can be added without an overflow.
+func computeAllowance(count int64, percent float64) int64 {
+	return int64(min(float64(count)*percent/100, 1<<62))
+}
+
 // checkSeriesDrift returns a *model.Refusal if part would take a total of its series above limit.
 func checkSeriesDrift(part model.Result, limit proposal.Drift) error {
 	rehearsed := listCounts(limit.Series.Rehearsed)
 	landed := listCounts(limit.Series.Landed)
 	for name, count := range listCounts(part) {
-		maxCount := cmp.Or(limit.MaxCount, rehearsed[name]+int64(float64(rehearsed[name])*limit.Percent/100))
+		maxCount := cmp.Or(limit.MaxCount, rehearsed[name]+computeAllowance(rehearsed[name], limit.Percent))
 		if landed[name]+count > maxCount {
 			return &model.Refusal{
 				Reason: model.ReasonDrift, Table: name.table,

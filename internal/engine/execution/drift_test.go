@@ -52,3 +52,12 @@ func TestDriftMaxAllowsAnyCountUpToIt(t *testing.T) {
 		require.ErrorContains(t, err, "positive integer")
 	}
 }
+
+func TestHugeDriftPercentageDoesNotOverflow(t *testing.T) {
+	t.Parallel()
+	rehearsed := model.Result{Tables: []model.TableResult{{Table: "public.t", Deleted: 3}}}
+	current := model.Result{Tables: []model.TableResult{{Table: "public.t", Deleted: 3000}}}
+	for _, percent := range []float64{1e21, 1e308} {
+		require.NoError(t, execution.CheckDrift(rehearsed, current, proposal.Drift{Percent: percent}))
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/model"
 )
 
@@ -84,8 +85,11 @@ func (l *Landing) checkCaptureSpace(ctx context.Context) error {
 func (l *Landing) runWithSpaceLimit(ctx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(l.watchCaptureSpace(ctx)) }()
+	go func() { cancel(panics.Call(func() error { return l.watchCaptureSpace(ctx) })) }()
 	err := run(ctx)
+	if err != nil {
+		panics.Resume(context.Cause(ctx))
+	}
 	refusal, isRefusal := errors.AsType[*model.Refusal](context.Cause(ctx))
 	if err != nil && isRefusal {
 		return refusal

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/primary"
@@ -231,8 +232,9 @@ func (w *stepWorker) guardScan(ctx context.Context, build schemastep.Build, scan
 	scanContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		if detector.WaitForSnapshotHarm(scanContext) == nil {
-			cancel(errScanCancelled)
+		err := panics.Call(func() error { return detector.WaitForSnapshotHarm(scanContext) })
+		if err == nil || panics.Find(err) != nil {
+			cancel(errors.Join(errScanCancelled, err))
 		}
 	}()
 	err = scan(scanContext)
@@ -240,5 +242,6 @@ func (w *stepWorker) guardScan(ctx context.Context, build schemastep.Build, scan
 		return err
 	}
 	w.closeSession()
+	defer panics.Resume(context.Cause(scanContext))
 	return errors.Join(errScanCancelled, w.terminateSessions(ctx, 0), detector.WaitForDrain(ctx))
 }

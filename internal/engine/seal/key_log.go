@@ -2,8 +2,10 @@ package seal
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"slices"
 
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 )
 
@@ -230,7 +232,14 @@ func (l *keyLog) discardOldestChunk() (freedBytes int) {
 
 // compactKeyLog replaces prefix, the first chunks of log. It holds the mutex only for that replacement.
 func (x *Index) compactKeyLog(log *keyLog, prefix []keyChunk, layouts []keyLayout) {
-	compacted := compactKeys(prefix, layouts)
+	compacted := prefix // It is also complete without the compaction.
+	err := panics.Call(func() error {
+		compacted = compactKeys(prefix, layouts)
+		return nil
+	})
+	if recovered := panics.Find(err); recovered != nil {
+		slog.Error("the compaction of a key log panicked", "value", recovered.Value, "stack", recovered.Stack)
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	log.chunks = slices.Concat(compacted, log.chunks[len(prefix):])

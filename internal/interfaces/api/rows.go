@@ -25,6 +25,8 @@ const (
 	// maxRowLogReaders is the number of requests that can hold all rows of a proposal in memory.
 	maxRowLogReaders = 2
 	rowLogTimeout    = 20 * time.Second
+	// exportPageSize is the number of rows that an export keeps in parsed form.
+	exportPageSize = 500
 )
 
 // RowLogInput is the input of an operation that reads all rows of a proposal. huma
@@ -173,17 +175,21 @@ func (c *call) readRowPage(ctx context.Context, proposal model.Proposal, input *
 	if err != nil {
 		return nil, err
 	}
-	tables := slices.DeleteFunc(slices.Clone(log.tables), func(table string) bool { return !matchesTable(table, input.Table) })
-	cursorStage, cursorIndex, _ := strings.Cut(cmp.Or(input.Cursor, string(log.stage)+"-0"), "-")
+	return log.selectPage(input)
+}
+
+func (l rowLog) selectPage(input *listRowsInput) (*model.RowPage, error) {
+	tables := slices.DeleteFunc(slices.Clone(l.tables), func(table string) bool { return !matchesTable(table, input.Table) })
+	cursorStage, cursorIndex, _ := strings.Cut(cmp.Or(input.Cursor, string(l.stage)+"-0"), "-")
 	switch {
 	case len(tables) == 0 && input.Table != "":
-		return nil, newProblem(model.ErrorInvalidRequest, "the %s wrote no table %.200q", log.stage, input.Table).
-			setHint("It wrote: " + cmp.Or(strings.Join(log.tables, ", "), "nothing") + ".")
-	case cursorStage != string(log.stage):
+		return nil, newProblem(model.ErrorInvalidRequest, "the %s wrote no table %.200q", l.stage, input.Table).
+			setHint("It wrote: " + cmp.Or(strings.Join(l.tables, ", "), "nothing") + ".")
+	case cursorStage != string(l.stage):
 		return nil, newProblem(model.ErrorInvalidState, "proposal %s has landed since the previous page", input.ID).setHint("List its rows from the start.")
 	}
 	firstIndex, _ := strconv.Atoi(cursorIndex) // The parameter's pattern allows only digits.
-	return log.buildPage(tables, input.Key, firstIndex, input.Limit)
+	return l.buildPage(tables, input.Key, firstIndex, input.Limit)
 }
 
 // matchesTable reports whether name is empty or is qualifiedName, with or without its schema and quotes.
@@ -256,11 +262,45 @@ func exportRows(ctx context.Context, current *call, input *RowFilterInput) (*csv
 	if proposal.HasLandedParts() { // The file could not say that its rows are those of the rehearsal.
 		return nil, newSeriesRowsProblem(proposal.ID)
 	}
-	page, err := current.readRowPage(ctx, proposal, &listRowsInput{RowFilterInput: *input, Limit: model.MaxStoredWrites})
+	log, err := current.readRowLog(ctx, proposal)
+	if err != nil {
+		return nil, err
+	}
+	tableColumns, err := log.listMatchingColumns(input)
 	if err != nil {
 		return nil, err
 	}
 	var body bytes.Buffer
-	report.WriteRowsCSV(&body, page)
+	columns := report.WriteCSVHeader(&body, tableColumns)
+	pageInput := &listRowsInput{RowFilterInput: *input, Limit: exportPageSize}
+	for hasMoreRows := true; hasMoreRows; hasMoreRows = pageInput.Cursor != "" {
+		page, err := log.selectPage(pageInput)
+		if err != nil {
+			return nil, err
+		}
+		report.WriteCSVRows(&body, columns, page.Rows)
+		pageInput.Cursor = page.NextCursor
+	}
 	return &csvOutput{ContentType: "text/csv; charset=utf-8", ContentDisposition: `attachment; filename="` + input.ID + `.csv"`, Body: body.Bytes()}, nil
+}
+
+// listMatchingColumns returns [model.RowPage.Columns] for all rows that filter selects.
+func (l rowLog) listMatchingColumns(filter *RowFilterInput) (map[string][]string, error) {
+	page := &model.RowPage{Columns: map[string][]string{}}
+	isDone := map[*rowlog.Table]bool{}
+	for _, write := range l.writes {
+		table := write.Table
+		if isDone[table] || !table.IsReadable || !matchesTable(table.Name, filter.Table) {
+			continue
+		}
+		change, err := write.Parse()
+		if err != nil {
+			return nil, err
+		}
+		if filter.Key == "" || table.MatchesKey(change.Before, filter.Key) || table.MatchesKey(change.After, filter.Key) {
+			isDone[table] = true
+			page.AddColumns(table.Name, table.ListParsedColumns())
+		}
+	}
+	return page.Columns, nil
 }

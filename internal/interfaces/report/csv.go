@@ -14,13 +14,11 @@ import (
 // formulaCharacters start a formula in a spreadsheet, also in their full-width forms.
 const formulaCharacters = "=+-@＝＋－＠"
 
-// WriteRowsCSV writes one line for each row write. A NULL, and a column that the
-// row does not have, is an empty field without quotes.
-func WriteRowsCSV(output io.Writer, page *model.RowPage) {
-	var columns []string
+// WriteCSVHeader writes the first line for tableColumns, which is [model.RowPage.Columns] for all rows. It returns the columns for [WriteCSVRows].
+func WriteCSVHeader(output io.Writer, tableColumns map[string][]string) (columns []string) {
 	header := []*string{new("table"), new("operation"), new("key")}
-	for _, table := range slices.Sorted(maps.Keys(page.Columns)) {
-		for _, column := range page.Columns[table] {
+	for _, table := range slices.Sorted(maps.Keys(tableColumns)) {
+		for _, column := range tableColumns[table] {
 			if !slices.Contains(columns, column) {
 				columns = append(columns, column)
 				header = append(header, new("before."+column), new("after."+column))
@@ -28,7 +26,13 @@ func WriteRowsCSV(output io.Writer, page *model.RowPage) {
 		}
 	}
 	writeCSVLine(output, header)
-	for _, row := range page.Rows {
+	return columns
+}
+
+// WriteCSVRows writes one line for each row write. A NULL, and a column that the
+// row does not have, is an empty field without quotes.
+func WriteCSVRows(output io.Writer, columns []string, rows []model.RowWrite) {
+	for _, row := range rows {
 		fields := []*string{&row.Table, new(string(row.Operation)), &row.Key}
 		for _, column := range columns {
 			fields = append(fields, row.Before[column], row.After[column])

@@ -20,9 +20,9 @@ func TestCSVHasNoFormulaAndKeepsOtherValues(t *testing.T) {
 	} {
 		for _, value := range values {
 			var output bytes.Buffer
-			report.WriteRowsCSV(&output, &model.RowPage{
-				Columns: map[string][]string{"public.t": {"=a"}},
-				Rows:    []model.RowWrite{{Table: "public.t", Operation: model.OperationInsert, Key: "=a=1", RowChange: model.RowChange{After: model.Row{"=a": &value}}}},
+			columns := report.WriteCSVHeader(&output, map[string][]string{"public.t": {"=a"}})
+			report.WriteCSVRows(&output, columns, []model.RowWrite{
+				{Table: "public.t", Operation: model.OperationInsert, Key: "=a=1", RowChange: model.RowChange{After: model.Row{"=a": &value}}},
 			})
 			records, err := csv.NewReader(&output).ReadAll()
 			require.NoError(t, err)

@@ -18,6 +18,9 @@ const (
 	maxResultBytes        = 32 << 20
 	resultTooLargeMessage = "its result is too large to record: the limit is 32 MiB, including 24 bytes for each value"
 	flushThresholdBytes   = 64 << 10
+	// A session's open portals are limited in number, and in the size of their parameters and unfetched rows.
+	maxPortalCount = 1000
+	maxPortalBytes = 128 << 20
 	// responseBytes is the estimated size of an answer without data.
 	responseBytes = 256
 )
@@ -25,8 +28,9 @@ const (
 // portal is a bound statement of the client.
 type portal struct {
 	*prepared
-	parameters []*string
-	formats    []int16
+	parameters     []*string
+	formats        []int16
+	parameterBytes int
 	// description is nil if the statement returns no rows.
 	description  *pgproto3.RowDescription
 	inspection   inspection
@@ -49,6 +53,30 @@ type portal struct {
 	byteCount  int
 }
 
+// checkPortalLimits fails the statement if the portals other than the one with name have reached a limit.
+// The unnamed portal is exempt, so that the client can always end its transaction.
+func (s *session) checkPortalLimits(name string) error {
+	if name == "" {
+		return nil
+	}
+	portalCount, byteCount := 0, 0
+	for otherName, other := range s.portals {
+		if otherName == name || otherName == "" {
+			continue
+		}
+		portalCount++
+		byteCount += other.parameterBytes + len(other.copyData)
+		if other.rows != nil {
+			byteCount += other.byteCount
+		}
+	}
+	if portalCount < maxPortalCount && byteCount <= maxPortalBytes {
+		return nil
+	}
+	return s.failStatement(pgerrcode.ProgramLimitExceeded, fmt.Sprintf(
+		"a session on a recorded branch can keep %d named portals with %d MiB of parameters and unfetched rows: close some first", maxPortalCount, maxPortalBytes>>20))
+}
+
 // execute answers an Execute message. The portal always runs to its end, so
 // that the whole result is recorded before the client can act on a part of it.
 func (s *session) execute(name string, maxRowCount int) error {
@@ -57,7 +85,10 @@ func (s *session) execute(name string, maxRowCount int) error {
 		return s.failStatement(pgerrcode.InvalidCursorName, fmt.Sprintf("portal %q does not exist", name))
 	}
 	if bound.completion == nil {
-		var err error
+		err := s.checkPortalLimits(name)
+		if err != nil {
+			return err
+		}
 		if bound.Class == record.ClassTransaction {
 			err = s.controlTransaction(name, bound)
 		} else {

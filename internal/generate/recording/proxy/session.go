@@ -185,8 +185,12 @@ func (s *session) bind(message *pgproto3.Bind) error {
 	if statement == nil {
 		return s.failStatement(pgerrcode.InvalidSQLStatementName, fmt.Sprintf("prepared statement %q does not exist", message.PreparedStatement))
 	}
+	if err := s.checkPortalLimits(message.DestinationPortal); err != nil {
+		return err
+	}
 	s.transaction.recordStart(s.recorder, statement.Class)
 	bound := &portal{prepared: statement, parameters: copyRow(message.Parameters), formats: slices.Clone(message.ParameterFormatCodes)}
+	bound.parameterBytes = measureRow(message.Parameters)
 	bound.initialCommitCount = s.recorder.commitCount.Load()
 	// A portal takes its snapshot at Bind, so the writer's lock comes first.
 	if err := s.inspectStatement(bound); err != nil {
