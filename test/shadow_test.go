@@ -182,9 +182,8 @@ func TestChangeThatCannotBeMirroredReturnsToLandingInPlace(t *testing.T) {
 	// Not parallel: each attempt takes seconds of CPU time and then has the real deadline.
 	h, stopCustomer := newShadowHarness(t, alwaysShadow)
 	h.execute("CREATE FUNCTION count_wallets() RETURNS bigint STABLE RETURN (SELECT count(*) FROM wallets)")
-	// The 100 slow rows span many batches. In one batch they exceed the comparison's statement timeout on a busy machine.
-	h.execute("INSERT INTO wallets SELECT -generate_series(1, 20000), 0, 0")
-	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 4000000 + id))) WHERE id < 0 AND id % 200 = 0"
+	h.execute("INSERT INTO wallets SELECT -generate_series(1, 100), 0, 0")
+	const source = "UPDATE wallets SET points = points + length(md5(repeat('x', 4000000 + id))) WHERE id < 0"
 	landing := h.startLanding(source, h.rehearse(source))
 	landing.requireOutcome(t, "")
 	require.NotEqual(t, model.StrategyShadow, landing.proposal.Strategy)

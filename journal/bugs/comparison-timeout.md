@@ -9,6 +9,9 @@ On a saturated machine, the creation of its temporary tables took longer. `shado
 
 **Not changed.** A comparison inside the rehearsal runs once. Its timeout is half of the rehearsal's time if that is more, and so grows on a slow host.
 
+**A later change.** One batch can have all slow rows of a change, and then takes as long as the rehearsal. A statement may therefore take twice the rehearsal's time, up to 30 s.
+`TestChangeThatCannotBeMirroredReturnsToLandingInPlace` had spread its slow rows over many batches to avoid the timeout, and has them in one again.
+
 **Test.** `TestLateComparisonIsRepeatedAfterATimeout`, which failed before.
 
 **Cost.** Two more rehearsals before a change whose batches really are too slow is declined. That is not measured.

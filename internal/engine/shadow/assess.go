@@ -33,6 +33,8 @@ const (
 	maxReadTableCount = 300
 	// minBatchTimeout is the least time that one statement may take on one batch.
 	minBatchTimeout = 5 * time.Second
+	// One batch can have all slow rows of a short change. Up to maxWholeChangeTimeout, it may take twice the rehearsal's time.
+	maxWholeChangeTimeout = 30 * time.Second
 	// selectNowSQL returns the transaction's time in a form that no setting affects.
 	selectNowSQL = `SELECT pg_catalog.to_json(pg_catalog.now())`
 )
@@ -126,7 +128,7 @@ func (a Assessor) completeAssessment(ctx context.Context, whole *execution.Sessi
 	}
 	rehearsedDuration := execution.SumDurations(rehearsed.Evidence.Durations)
 	connect := func(ctx context.Context) (*execution.Session, error) {
-		return a.connectWithTimeout(ctx, max(minBatchTimeout, rehearsedDuration/2))
+		return a.connectWithTimeout(ctx, max(minBatchTimeout, rehearsedDuration/2, min(2*rehearsedDuration, maxWholeChangeTimeout)))
 	}
 	trial := a.newTrial()
 	defer trial.closeWorkers()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +62,28 @@ func TestSessionEndsIfAHandlerCouldCatchEveryErrorOfTheGuard(t *testing.T) {
 			_, err := f.landAndStop(addPoint).Exec(t.Context(), `SELECT "Read points"()`)
 			assert.Equal(t, test.expectedCode, sqlstate.GetCode(err), err)
 		})
+	}
+}
+
+func TestVolatilePythonFunctionRenewsItsSnapshot(t *testing.T) {
+	f := newFixture(t, "")
+	if f.queryText(`SELECT count(*) FROM pg_available_extensions WHERE name = 'plpython3u'`) == "0" {
+		t.Skip("this PostgreSQL lacks plpython3u")
+	}
+	f.Exec(t, `CREATE EXTENSION plpython3u;
+		CREATE FUNCTION read_points() RETURNS bigint LANGUAGE plpython3u AS $$return plpy.execute("`+readPointsSQL+`")[0]["points"]$$;
+		CREATE FUNCTION read_xml() RETURNS text LANGUAGE plpython3u AS $$return str(plpy.execute("SELECT query_to_xml('`+readPointsSQL+`', true, true, '')"))$$`)
+	expectedValues := map[string]string{"read_points": "1", "read_xml": "<points>1</points>"}
+	sessions := map[string]*pgx.Conn{}
+	f.beforeSwap = func() {
+		for name := range expectedValues {
+			sessions[name] = pgtest.Connect(t, f.AppURL)
+			pgtest.Execute(t, sessions[name], `BEGIN; DECLARE called CURSOR FOR SELECT `+name+`()::text`)
+		}
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	for name, expected := range expectedValues {
+		assert.Contains(t, pgtest.QueryValue[string](t, sessions[name], `FETCH called`), expected, name)
 	}
 }
 

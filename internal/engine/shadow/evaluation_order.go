@@ -37,7 +37,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		if err != nil {
 			return err
 		}
-		if syntax.Contains(node, isConditionalSubquery) {
+		if syntax.Contains(node, isConditionalSubquery) || syntax.Contains(node, isComputedExtremum) {
 			p.eagerSteps = addDistinct(p.eagerSteps, p.step)
 		}
 		analyzed.hasSortedInput = analyzed.hasSortedInput || hasSortedInput(node)
@@ -85,6 +85,13 @@ func isConditionalSubquery(node any) bool {
 		return expression.AggFilter != nil && countNodes[*pg.SubLink](expression) > 0
 	}
 	return false
+}
+
+// isComputedExtremum is true for min or max of an expression, which staging can evaluate before the query's conditions.
+func isComputedExtremum(node any) bool {
+	call, _ := node.(*pg.FuncCall)
+	_, name := syntax.SplitName(call.GetFuncname())
+	return (name == "min" || name == "max") && slices.ContainsFunc(call.Args, func(argument *pg.Node) bool { return argument.GetColumnRef() == nil })
 }
 
 // orderInspector examines a statement that reads a temporary table whose rows have an order.

@@ -26,6 +26,12 @@ const volatileReadersSQL = `
 	CREATE FUNCTION read_in_sql() RETURNS bigint LANGUAGE sql AS '` + readPointsSQL + `';
 	CREATE FUNCTION write_points(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN UPDATE accounts SET document = 'create' WHERE id = 1 RETURNING points INTO seen; END$$;
 	CREATE FUNCTION read_literal() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT points FROM accounts WHERE id = 1 AND status NOT IN ('create', 'into')); END$$;
+	CREATE FUNCTION read_commented() RETURNS bigint LANGUAGE sql AS $$-- It's used to create an invoice.
+	  SELECT points AS "copy" FROM accounts /* take 'holds into account */ WHERE id = 1 -- into$$;
+	CREATE FUNCTION read_nested_dynamic(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
+	  FOR seen IN SELECT id FROM customers WHERE id < 3 LOOP FOR seen IN EXECUTE '` + readPointsSQL + `' LOOP END LOOP; END LOOP; END$$;
+	CREATE FUNCTION store_nested_comment() RETURNS void LANGUAGE sql AS $$SELECT id /* /* */ ' */ INTO TEMP stored FROM open_accounts /* ' */$$;
+	CREATE FUNCTION store_dollar_quoted() RETURNS void LANGUAGE sql AS $$SELECT $a$'$a$ AS a INTO TEMP stored FROM open_accounts WHERE $a$'$a$ <> ''$$;
 	CREATE FUNCTION store_quoted() RETURNS void LANGUAGE sql AS $$SELECT id AS "a'b" INTO TEMP stored FROM open_accounts AS "c'd"$$;
 	CREATE FUNCTION store_commented() RETURNS void LANGUAGE sql AS $$SELECT id /* ' */ INTO TEMP stored FROM open_accounts /* ' */$$;
 	CREATE FUNCTION read_xml() RETURNS xml LANGUAGE plpgsql AS $$BEGIN RETURN query_to_xml('` + readPointsSQL + `', true, true, ''); END$$;
@@ -43,16 +49,20 @@ func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 		`UPDATE accounts SET balance = 1 WHERE id = 2 RETURNING points`:                                                                "1",
 		`INSERT INTO ledger (account_id, amount) VALUES (3, 1) RETURNING amount`:                                                       "1",
 		`INSERT INTO accounts (id, customer_id, balance) VALUES (4, 1, 1) ON CONFLICT (id) DO UPDATE SET balance = 1 RETURNING points`: "1",
-		`SELECT read_expression()`:  "1",
-		`SELECT "Read statement"()`: "1",
-		readPointsSQL + `; SELECT`:  "1",
-		`SELECT read_loop()`:        "1",
-		`SELECT read_dynamic()`:     "1",
-		`SELECT read_in_sql()`:      "1",
-		`SELECT read_literal()`:     "1",
-		`SELECT store_quoted()`:     failure,
-		`SELECT store_commented()`:  failure,
-		`SELECT write_points()`:     "1",
+		`SELECT read_expression()`:      "1",
+		`SELECT "Read statement"()`:     "1",
+		readPointsSQL + `; SELECT`:      "1",
+		`SELECT read_loop()`:            "1",
+		`SELECT read_dynamic()`:         "1",
+		`SELECT read_in_sql()`:          "1",
+		`SELECT read_literal()`:         "1",
+		`SELECT read_commented()`:       "1",
+		`SELECT read_nested_dynamic()`:  "1",
+		`SELECT store_nested_comment()`: failure,
+		`SELECT store_dollar_quoted()`:  failure,
+		`SELECT store_quoted()`:         failure,
+		`SELECT store_commented()`:      failure,
+		`SELECT write_points()`:         "1",
 		`DO 'BEGIN PERFORM FROM accounts WHERE points = 1; ASSERT FOUND; END'`: "",
 		`ANALYZE accounts`:                                "",
 		`SELECT read_stable()`:                            failure,

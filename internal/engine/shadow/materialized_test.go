@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/engine/shadow"
+	"github.com/pgland/pgland/model"
 )
 
 const quotientsSQL = ` (SELECT id, 1 / value AS quotient FROM items) `
@@ -18,6 +22,16 @@ var materializedChanges = map[string]string{
 	"locking clause": `WITH c AS (SELECT id, 1 / value AS quotient FROM items FOR UPDATE) UPDATE items SET note = note || '!' FROM c WHERE c.id = items.id;`,
 }
 
+// requireDeclinationForError requires that a division by zero or an overflow leaves the verdict to a plan that runs the SQL as written.
+func (f *fixture) requireDeclinationForError(current *shadow.Landing) {
+	f.t.Helper()
+	_, err := f.finish(current)
+	var refusal *model.Refusal
+	require.ErrorAs(f.t, err, &refusal)
+	require.Equal(f.t, model.ReasonUnsupported, refusal.Reason, refusal.Message)
+	require.Contains(f.t, []string{pgerrcode.DivisionByZero, pgerrcode.NumericValueOutOfRange}, refusal.SQLState, refusal.Message)
+}
+
 func TestEveryValueOfAMaterializedQueryIsEvaluated(t *testing.T) {
 	t.Parallel()
 	for name, change := range materializedChanges {
@@ -25,7 +39,7 @@ func TestEveryValueOfAMaterializedQueryIsEvaluated(t *testing.T) {
 			f := startScenario(t, scenario{schema: itemsSQL})
 			current := f.stage(f.submit(change))
 			f.write(`UPDATE items SET value = 0 WHERE id = 7`)
-			f.requireSQLError(current)
+			f.requireDeclinationForError(current)
 		})
 	}
 }
@@ -59,23 +73,21 @@ func TestFallibleMaterializedQueryCanBeStaged(t *testing.T) {
 	}
 }
 
-func TestUnfetchedRowOfAMaterializedQueryIsNotEvaluated(t *testing.T) {
+func TestErrorInAnUnfetchedRowOfAMaterializedQueryIsNotTheProposals(t *testing.T) {
 	const change = `WITH c AS MATERIALIZED` + quotientsSQL + `UPDATE items SET note = note || '!' WHERE EXISTS (SELECT FROM c)`
 	f := startScenario(t, scenario{schema: itemsSQL})
 	current := f.stage(f.submit(change))
 	f.write(`UPDATE items SET value = 0 WHERE id = 7`)
 	f.write(`BEGIN;` + change + `; ROLLBACK`)
-	f.requireSQLError(current)
-	t.Skip("expected failure: shadow reports a division by zero in a row that plain SQL does not fetch")
+	f.requireDeclinationForError(current)
 }
 
-func TestInlinedQueryBesideAWriteIsNotEvaluatedWhole(t *testing.T) {
+func TestErrorInAnExcludedRowOfAQueryBesideAWriteIsNotTheProposals(t *testing.T) {
 	const change = `WITH c AS` + quotientsSQL + `, written AS (UPDATE items SET note = note || '!' RETURNING id)
 		SELECT sum(quotient) FROM c WHERE id <> 7`
 	f := startScenario(t, scenario{schema: itemsSQL})
 	current := f.stage(f.submit(change))
 	f.write(`UPDATE items SET value = 0 WHERE id = 7`)
 	f.write(`BEGIN;` + change + `; ROLLBACK`)
-	f.requireSQLError(current)
-	t.Skip("expected failure: shadow reports a division by zero in a row that plain SQL excludes")
+	f.requireDeclinationForError(current)
 }

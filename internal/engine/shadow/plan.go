@@ -37,7 +37,7 @@ type plan struct {
 	stepTraits routine.Traits
 	// settings are those that the proposal has changed, by name.
 	settings map[string]string
-	// eagerSteps have a subquery that staging can evaluate for more rows than PostgreSQL does.
+	// eagerSteps have a subquery or an expression that staging can evaluate for more rows than PostgreSQL does.
 	eagerSteps []execution.Step
 	// rowTypeDefinitions create the temporary tables whose row types the data of COPY has.
 	rowTypeDefinitions []string

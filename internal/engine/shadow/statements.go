@@ -228,6 +228,7 @@ func (p *planner) addCommonTable(ctx context.Context, clause *pg.WithClause) (*t
 		return nil, p.addPart(ctx, common.Ctequery, nil)
 	}
 	if isQuery {
+		p.eagerSteps = addDistinct(p.eagerSteps, p.step) // PostgreSQL evaluates only the rows that the statement fetches.
 		// The table receives every value, and staging locks no row, so the query itself can be inlined.
 		common.Ctematerialized = pg.CTEMaterialize_CTEMaterializeNever
 		syntax.Walk(common, func(node any) bool {

@@ -8,15 +8,48 @@
 CREATE OR REPLACE FUNCTION pgland_shadow.list_words(source text) RETURNS text[] LANGUAGE sql IMMUTABLE PARALLEL SAFE
 RETURN array_remove(string_to_array(translate(lower(source COLLATE "C"), E'\t\n\r\f\x0b!"#$%&''()*+,-./:;<=>?@[\\]^`{|}~', repeat(' ', 36)), ' '), '');
 
--- Returns source without its string literals. If a backslash, a comment, a dollar quote or a quoted
--- identifier could hide an apostrophe, it returns all of source.
-CREATE OR REPLACE FUNCTION pgland_shadow.remove_literals(source text) RETURNS text LANGUAGE sql IMMUTABLE PARALLEL SAFE
-RETURN (
-  SELECT CASE WHEN strpos(source, E'\\') = 0 AND bool_and(
-      strpos(part, '--') + strpos(part, '/*') = 0 AND (length(part) - length(replace(part, '"', ''))) % 2 = 0
-      AND strpos(replace(translate(part, '123456789', '000000000'), '$0', ''), '$') = 0)
-    THEN string_agg(part, ' ' ORDER BY index) ELSE source END
-  FROM unnest(string_to_array(source COLLATE "C", '''')) WITH ORDINALITY parts (part, index) WHERE index % 2 = 1);
+-- Returns source without its string literals, quoted identifiers and comments. It returns all of source if a backslash
+-- or a dollar quote could hide a delimiter, if one is not closed, or if it has very many.
+CREATE OR REPLACE FUNCTION pgland_shadow.remove_literals(source text) RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  max_token_count constant integer := 1000;
+  rest text COLLATE "C" := source;
+  kept text := '';
+  start integer;
+  delimiter text;
+  length integer;
+BEGIN
+  -- The scan takes quadratic time, and the caller seeks only these words.
+  IF NOT pgland_shadow.list_words(source) && '{copy, create, declare, execute, explain, refresh, into}' THEN
+    RETURN source;
+  END IF;
+  FOR token_count IN 1..max_token_count LOOP
+    start := least(nullif(strpos(rest, ''''), 0), nullif(strpos(rest, '"'), 0), nullif(strpos(rest, '--'), 0), nullif(strpos(rest, '/*'), 0));
+    kept := kept || coalesce(left(rest, start - 1), rest) || ' ';
+    EXIT WHEN start IS NULL;
+    delimiter := CASE substr(rest, start, 1) WHEN '-' THEN E'\n' WHEN '/' THEN '*/' ELSE substr(rest, start, 1) END;
+    rest := substr(rest, start + CASE delimiter WHEN '*/' THEN 2 ELSE 1 END);
+    length := CASE delimiter WHEN E'\n' THEN strpos(translate(rest, E'\r', E'\n') || E'\n', E'\n') ELSE strpos(rest, delimiter) END;
+    -- Comments can be nested.
+    IF length = 0 OR strpos(left(rest, length), CASE delimiter WHEN '''' THEN E'\\' WHEN '*/' THEN '/*' END) > 0 THEN
+      RETURN source;
+    END IF;
+    rest := substr(rest, length + length(delimiter));
+  END LOOP;
+  RETURN CASE WHEN start IS NULL AND strpos(replace(translate(kept, '123456789', '000000000'), '$0', ''), '$') = 0 THEN kept ELSE source END;
+END $$;
+
+-- False if no query of the session's open cursors names a function that could run SQL without a frame in the error context, or a view.
+CREATE OR REPLACE FUNCTION pgland_shadow.may_fetch_from_compiled_function() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  words text[] := (SELECT pgland_shadow.list_words(string_agg(statement, ' ')) FROM pg_cursor() WHERE name <> '');
+BEGIN
+  -- A SQL function can be inlined.
+  RETURN words IS NOT NULL AND (
+    EXISTS (SELECT FROM unnest(words) word WHERE strpos(word, '_to_xml') > 0 OR word IN ('ts_stat', 'ts_rewrite'))
+    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND NOT lanispl AND words @> pgland_shadow.list_words(proname))
+    OR EXISTS (SELECT FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class WHERE r.oid >= 16384 AND words @> pgland_shadow.list_words(relname)));
+END $$;
 
 -- False if the PL/pgSQL code in source has no exception handler that matches SQLSTATE 40001.
 CREATE OR REPLACE FUNCTION pgland_shadow.may_catch_guard_error(source text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
@@ -92,6 +125,8 @@ DECLARE
   caller_index integer := (SELECT min(index) FROM unnest(lines) WITH ORDINALITY frame (line, index)
                            WHERE line ^@ ANY ('{PL/pgSQL function, SQL function, PL/Python function, PL/Perl function}'));
   caller text := coalesce(lines[caller_index], '');
+  -- Such a function calls a C function only through a query.
+  is_script boolean := caller ^@ ANY ('{PL/Python function, PL/Perl function}');
   query_lines text[] := lines[:coalesce(caller_index - 1, cardinality(lines))];
   words text[] := pgland_shadow.list_words(array_to_string(query_lines, ' '));
   query text := array_to_string(query_lines, E'\n');
@@ -106,17 +141,19 @@ BEGIN
   END IF;
   -- A C function such as query_to_xml has no frame, so the caller must have run the query itself.
   IF caller = '' OR EXISTS (SELECT FROM unnest(query_lines[2:]) line WHERE line ^@ ANY ('{"SQL ", "PL/pgSQL "}'))
-    OR words[2] = 'statement' AND caller NOT LIKE ALL ('{% at SQL statement, % at PERFORM, % at EXECUTE, % at FOR over %, % at RETURN QUERY, % at OPEN}')
+    OR words[2] = 'statement' AND NOT is_script AND caller NOT LIKE ALL ('{% at SQL statement, % at PERFORM, % at EXECUTE, % at FOR over %, % at RETURN QUERY, % at OPEN}')
   THEN
     RETURN false;
   END IF;
   caller_name := parse_ident(substr(caller, strpos(caller, 'function ') + 9), false);
   -- A loop's fetch has no frame either. While a cursor is open, the query may be a C function's, unless it is that of a loop.
-  IF caller LIKE '% at FOR over %' AND EXISTS (SELECT FROM pg_cursor() WHERE name <> '') AND NOT EXISTS (
-    SELECT FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name
+  IF (is_script OR caller LIKE '% at FOR over %') AND EXISTS (SELECT FROM pg_cursor() WHERE name <> '') AND NOT EXISTS (
+    SELECT FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name AND NOT is_script
       AND strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(ARRAY['', 'in'] || words[3:] || 'loop'::text, ' ')) > 0)
   THEN
-    RETURN false;
+    IF pgland_shadow.may_fetch_from_compiled_function() THEN
+      RETURN false;
+    END IF;
   END IF;
   -- The frame has the query between double quotes.
   IF query ^@ ANY ('{"SQL statement \"", "SQL expression \"", "PL/pgSQL expression \"", "PL/pgSQL assignment \""}') AND right(query, 1) = '"' THEN
@@ -125,7 +162,7 @@ BEGIN
   RETURN (
     SELECT bool_and(is_volatile AND NOT used && '{copy, create, declare, execute, explain, refresh}' AND (used && '{insert, merge}' OR 'into' <> ALL (used)))
     FROM (SELECT true, words UNION ALL
-          SELECT provolatile = 'v', CASE lanname WHEN 'plpgsql' THEN '{}' ELSE pgland_shadow.list_words(pgland_shadow.remove_literals(prosrc)) END
+          SELECT provolatile = 'v', CASE WHEN lanispl THEN '{}' ELSE pgland_shadow.list_words(pgland_shadow.remove_literals(prosrc)) END
           FROM pg_proc JOIN pg_language l ON l.oid = prolang
           WHERE proname = caller_name[cardinality(caller_name)]::name AND lanname NOT IN ('c', 'internal')) code (is_volatile, used));
 END $$;
