@@ -55,6 +55,12 @@ func (s *subject) startDecoding(tableName string) (compare func() *difference) {
 	}
 }
 
+// findUnpolledRows follows the rewrite. Each row of tableName must have a transaction ID from cursor on.
+func (s *subject) findUnpolledRows(tableName, cursor string) *difference {
+	return compareLines("a polling consumer misses rows", []string{"0"},
+		s.queryLine(s.getSession(true), `SELECT count(*) FROM `+tableName+` WHERE age(xmin) > age('`+cursor+`'::xid8::xid)`))
+}
+
 func (s *subject) queryLine(session *pgconn.PgConn, sql string) []string {
 	return []string{string(s.queryRows(session, sql)[0][0])}
 }

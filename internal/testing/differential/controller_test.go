@@ -81,6 +81,9 @@ type interleaving struct {
 	gateHolder sync.WaitGroup
 	// failsSwap is true until failSwap has been called.
 	failsSwap bool
+	// swapCursor is the ID up to which a consumer that polls by xmin had read at the last beforeSwapPoint, if hasPollingConsumer is true.
+	hasPollingConsumer bool
+	swapCursor         string
 	// records is in commit order. It omits the transactions that the landing blocked.
 	records []*transactionRecord
 
@@ -111,6 +114,9 @@ func (i *interleaving) runUntilEnd() {
 			if name == beforeFencePoint && i.retryCause != "" {
 				i.holdGate(i.retryCause)
 				i.retryCause = ""
+			}
+			if name == beforeSwapPoint && i.hasPollingConsumer {
+				i.swapCursor = string(i.database.queryRows(i.database.getSession(true), `SELECT pg_snapshot_xmin(pg_current_snapshot())`)[0][0])
 			}
 			if name == beforeSwapPoint && i.failsSwap {
 				i.failSwap()

@@ -134,6 +134,7 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	schedule := &interleaving{
 		database: &s.database, strategy: strategy, caseName: name, pending: slices.Clone(current.Transactions), retryCause: current.RetryCause,
 		reachedPoints: make(chan string), resumed: make(chan struct{}), ended: make(chan struct{}), hidesCommit: s.usesBarrier, failsSwap: current.FailsFirstSwap,
+		hasPollingConsumer: current.UpdatedTable != "",
 	}
 	record := &caseRecord{Case: current, name: name}
 	keyPrefix := rand.Text()
@@ -171,6 +172,9 @@ func (s *subject) runCase(current grammartest.Case, name string, strategy model.
 	}
 	if record.err == nil && record.proposal.Strategy == model.StrategyShadow {
 		record.inconsistency = cmp.Or(record.inconsistency, s.waitForRewrite(record.proposal.ID))
+		if record.proposal.State == model.StateLanded && schedule.swapCursor != "" {
+			record.inconsistency = cmp.Or(record.inconsistency, s.findUnpolledRows(current.UpdatedTable, schedule.swapCursor))
+		}
 		_, record.indexError = s.execute(s.getSession(true), verifyIndexesSQL)
 	}
 	if record.err == nil {

@@ -20,7 +20,7 @@ func GenerateApplicationScenario(seed uint64) Scenario {
 }
 
 func (g *generator) generateApplicationCase() Case {
-	generated := Case{PlanSeed: g.random.Uint64(), Overwrites: []ColumnName{{"public.seats", "amount"}}}
+	generated := Case{PlanSeed: g.random.Uint64(), Overwrites: []ColumnName{{"public.seats", "amount"}}, UpdatedTable: "seats"}
 	schema := applicationTablesSQL + g.generateApplicationTriggers()
 	if g.drawPercent(25) {
 		schema += `ALTER TABLE seats OWNER TO pg_checkpoint; ALTER TABLE entries OWNER TO pg_checkpoint; REVOKE UPDATE, DELETE ON seats, entries FROM pg_checkpoint;`

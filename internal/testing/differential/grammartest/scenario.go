@@ -81,6 +81,8 @@ type Case struct {
 	LandedEffects string
 	// PublishedTable, unless it is empty, has no row before the landing, and only its inserts are published.
 	PublishedTable string
+	// UpdatedTable, unless it is empty, is a table all of whose rows the proposal updates.
+	UpdatedTable string
 	// PlanSeed determines which steps count as slow and which rows as busy.
 	PlanSeed uint64
 	// SlowSteps says, by the index of each step that PlanSeed should make slow, whether it should use a view.
