@@ -58,6 +58,18 @@ func TestWriteBelowWindowOrOuterJoinIsRepaired(t *testing.T) {
 	}
 }
 
+func TestRouteCastsNoValueOfARowThatTheStatementExcludes(t *testing.T) {
+	const schema = `CREATE TABLE users (id bigint PRIMARY KEY, name text); INSERT INTO users SELECT i, 'user' || i FROM generate_series(1, 200) i;
+		CREATE TABLE comments (id int PRIMARY KEY, target_type text, target_id varchar(40), target_name text);
+		INSERT INTO comments SELECT i, CASE WHEN i % 20 > 0 THEN 'user' ELSE 'file' END, CASE WHEN i % 20 > 0 THEN (i % 300)::text ELSE md5(i::text) END
+		  FROM generate_series(1, 900) i;`
+	s := scenario{
+		schema: schema, change: `UPDATE comments c SET target_name = u.name FROM users u WHERE c.target_type = 'user' AND u.id = c.target_id::bigint`,
+		staged: `INSERT INTO users VALUES (201, 'new'); UPDATE users SET name = 'renamed' WHERE id = 7`,
+	}
+	startScenario(t, s).requireResultOfPlainSQL(s, false)
+}
+
 // This is expected to fail: no route leads from the customer's row to the affected keys.
 func TestWriteWithoutARouteDoesNotRestartStaging(t *testing.T) {
 	t.Parallel()

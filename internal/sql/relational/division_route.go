@@ -156,7 +156,12 @@ func (r Route) FormatKeys(now time.Time, changes, anchorRows string) string {
 		values := mapSlice(r.listOutputs(index), format)
 		if index == len(r.edges) && r.Anchor != nil {
 			// The proposal may have changed the other columns, so the filters do not apply.
-			matches := r.edges[index-1].formatMatch(index-1, func(value expression) string { return format(readFromTarget(source, targetName, value)) })
+			matches := r.edges[index-1].formatMatch(index-1, func(value expression) string {
+				if len(used) > 0 {
+					value = value.guardTextCast()
+				}
+				return format(readFromTarget(source, targetName, value))
+			})
 			return "WITH " + joinList(commonTables) + " SELECT " + OriginColumn + " FROM " + anchorRows + " " + targetName + " WHERE " + matches
 		}
 		if index == 0 {
@@ -179,6 +184,20 @@ func (r Route) FormatKeys(now time.Time, changes, anchorRows string) string {
 		}
 		return "WITH " + joinList(commonTables) + " " + query
 	}
+}
+
+// guardTextCast returns e, unless that casts a text column to an integer or a UUID. The result is then NULL for a text
+// that the cast rejects. Such a row matches nothing, and a filter that the route omits can have excluded it.
+func (e expression) guardTextCast() expression {
+	columns := listParts[*column](e)
+	if len(columns) != 1 || len(e) != 1+len(listParts[string](e)) || !slices.Contains([]string{"pg_catalog.text", `pg_catalog."varchar"`}, columns[0].dataType.Name) {
+		return e
+	}
+	typeName, isCast := strings.CutPrefix(strings.Trim(strings.Join(listParts[string](e), ""), "()"), "::")
+	if !isCast || !slices.Contains([]string{"smallint", "int", "integer", "bigint", "uuid"}, typeName) {
+		return e
+	}
+	return concatenate("CASE WHEN pg_catalog.pg_input_is_valid(", columns[0], ", '"+typeName+"') THEN ", e, " END")
 }
 
 func formatStepName(index int) string { return fmt.Sprintf("pgland_step_%d", index) }
