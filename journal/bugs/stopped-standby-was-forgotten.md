@@ -6,8 +6,8 @@ Found by reading the code.
 
 **Cause.** Only the current standbys were known.
 
-**Fix.** The leader records the primary's standbys every second in `pgland_shadow.seen_standbys`, and a landing's surveys add the cascaded ones. A swap needs as many answers as any timeline has had nodes. Names alone would not do, because a failover makes a recorded standby the primary.
+**Fix.** The leader records the primary's standbys every second in `pgland_shadow.seen_standbys`, and a landing's surveys add the cascaded ones. A swap needs as many answers as any timeline has had nodes. Names alone would not do, because a failover makes a recorded standby the primary. The first version also waited after an operator had lowered the cluster's size, which `TestLongCopyResumesOnAPromotedStandby` showed.
 
-**Cost.** After a standby is removed or renamed, no table is swapped until an administrator deletes its row. The progress line has the command. The leader runs one more query each second.
+**Cost.** After a standby is removed or renamed, no table is swapped until an administrator lowers the cluster's size or deletes its row. The progress line has the command. The leader runs one more query each second.
 
 **Tests.** `TestStoppedStandbyThatWasSeenDelaysTheSwap` in internal/engine/shadow.

@@ -20,25 +20,27 @@ BEGIN
 END $$;
 
 -- Adds followers, in the format of list_followers, to seen_standbys. Returns the greatest number of nodes that
--- one timeline has had, and the names of that timeline's standbys. It writes nothing unless a standby is new.
+-- one timeline has had, less those that were removed from the cluster's size since, and the names of that timeline's standbys.
+-- It writes nothing unless a standby or the size is new.
 CREATE OR REPLACE FUNCTION pgland_shadow.record_standbys(followers json, OUT node_count integer, OUT names text[])
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   current_identifier bigint := (pg_control_system()).system_identifier;
   current_timeline text := left(pg_walfile_name(pg_current_wal_lsn()), 8);
+  current_size integer := (SELECT cluster_size FROM pgland.settings);
 BEGIN
   PERFORM pgland_shadow.require_service();
   INSERT INTO pgland_shadow.seen_standbys AS seen
-    SELECT current_identifier, current_timeline, follower.name, count(DISTINCT address) FROM json_to_recordset(followers) follower (name text, address text)
+    SELECT current_identifier, current_timeline, follower.name, count(DISTINCT address), current_size FROM json_to_recordset(followers) follower (name text, address text)
     GROUP BY follower.name HAVING NOT EXISTS (
       SELECT FROM pgland_shadow.seen_standbys
-      WHERE (system_identifier, timeline, name) = (current_identifier, current_timeline, follower.name) AND address_count >= count(DISTINCT address))
+      WHERE (system_identifier, timeline, name, cluster_size) = (current_identifier, current_timeline, follower.name, current_size) AND address_count >= count(DISTINCT address))
     ORDER BY follower.name
-    ON CONFLICT (system_identifier, timeline, name) DO UPDATE SET address_count = greatest(seen.address_count, excluded.address_count);
+    ON CONFLICT (system_identifier, timeline, name) DO UPDATE SET address_count = greatest(seen.address_count, excluded.address_count), cluster_size = current_size;
   IF FOUND THEN
     SET LOCAL synchronous_commit = local; -- The caller must not wait for a majority.
   END IF;
-  SELECT 1 + sum(address_count), array_agg(name ORDER BY name) INTO node_count, names FROM pgland_shadow.seen_standbys
+  SELECT 1 + sum(address_count) - greatest(max(cluster_size) - current_size, 0), array_agg(name ORDER BY name) INTO node_count, names FROM pgland_shadow.seen_standbys
     WHERE system_identifier = current_identifier GROUP BY timeline ORDER BY 1 DESC, timeline DESC LIMIT 1;
   node_count := coalesce(node_count, 1);
 END $$;

@@ -6,6 +6,8 @@ CREATE TABLE pgland_shadow.seen_standbys (
   -- The standby's application_name, and the greatest number of client addresses that have had it at once.
   name text NOT NULL,
   address_count integer NOT NULL,
+  -- pgland.settings.cluster_size when it was last seen. A later reduction of that says that as many nodes are gone.
+  cluster_size integer NOT NULL,
   PRIMARY KEY (system_identifier, timeline, name)
 );
 
