@@ -43,6 +43,8 @@ const volatileReadersSQL = `
 func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 	f := newFixture(t, volatileReadersSQL)
 	const failure = pgerrcode.SerializationFailure
+	const nestedLoopsSQL = `DO 'DECLARE seen bigint; BEGIN FOR seen IN SELECT 1 AS open_accounts LOOP
+		FOR seen IN ` + readPointsSQL + ` LOOP ASSERT seen = 1; END LOOP; END LOOP; END'`
 	expectedResults := map[string]string{
 		readPointsSQL:                   "1",
 		`SELECT count(*) FROM accounts`: "5000",
@@ -64,6 +66,7 @@ func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 		`SELECT store_commented()`:      failure,
 		`SELECT write_points()`:         "1",
 		`DO 'BEGIN PERFORM FROM accounts WHERE points = 1; ASSERT FOUND; END'`: "",
+		nestedLoopsSQL:                                    "",
 		`ANALYZE accounts`:                                "",
 		`SELECT read_stable()`:                            failure,
 		`SELECT read_stable_sql()`:                        failure,

@@ -38,6 +38,25 @@ func TestSwapLeavesNoMarkerThatCommandsCanObserve(t *testing.T) {
 	t.Skip("expected failure: VACUUM FULL, CLUSTER and COPY failed with XX000, and the table keeps a dropped column")
 }
 
+// This is expected to fail: the statement has its function's row descriptor, and no lock on the table, when the swap adds the marker's column.
+func TestFunctionThatReturnsARowSpansTheFirstSwap(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION wait_for_id() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN 1; END';
+		CREATE FUNCTION deposit(account_id int) RETURNS accounts LANGUAGE sql SECURITY DEFINER AS 'UPDATE accounts SET balance = balance + 1 WHERE id = account_id RETURNING *'`)
+	pauser := f.Connect(t)
+	customer := pgtest.Connect(t, f.AppURL)
+	var call *pgconn.MultiResultReader
+	f.beforeSwap = func() {
+		pgtest.Execute(t, pauser, `SELECT pg_advisory_lock(1)`)
+		call = customer.PgConn().Exec(t.Context(), `SELECT * FROM deposit(wait_for_id())`)
+		f.waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')`)
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	require.NoError(t, pauser.Close(t.Context()))
+	err := call.Close()
+	require.Equal(t, pgerrcode.DatatypeMismatch, sqlstate.GetCode(err), err)
+	t.Skip("expected failure: the call failed, as it does beside ADD COLUMN")
+}
+
 // exportSnapshotByFastPath calls pg_export_snapshot as libpq's PQfn does, and so without a plan.
 func exportSnapshotByFastPath(t *testing.T, exporter *pgx.Conn) (snapshotName string) {
 	functionOID := pgtest.QueryValue[uint32](t, exporter, `SELECT 'pg_export_snapshot'::regproc::oid`)

@@ -181,14 +181,15 @@ func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 2)
 	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
-	f := startLeader(t, database, database.ServiceURL)
-	f.requireMirror()
-	f.Exec(t, `UPDATE pgland.settings SET cluster_size = 1`)
+	database.Exec(t, `UPDATE pgland.settings SET cluster_size = 1`)
 	// The leader must not follow the promotions, and does not wait for standbys that stream as a branch host does.
 	for _, standby := range cluster.Standbys {
 		require.NoError(t, standby.Instance.Follow(database.ServiceURL, pgtest.QueryValue[string](t, standby.Connect(t), `SHOW cluster_name`)))
 		require.NoError(t, standby.Instance.Reload())
 	}
+	(&fixture{Database: database, t: t}).waitUntil(`SELECT count(*) = 2 FROM pg_stat_replication WHERE usename = 'pgland' AND state = 'streaming'`)
+	f := startLeader(t, database, database.ServiceURL)
+	f.requireMirror()
 	promoteAndWrite := func(standby *pgtest.Node) {
 		promoted := &fixture{Database: &installtest.Database{Database: standby.Database}, t: t}
 		promoted.waitUntil(`pg_last_wal_replay_lsn() >= '` + f.queryText(`pg_logical_emit_message(false, 'test', '', true)`) + `'`)

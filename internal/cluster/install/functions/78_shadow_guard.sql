@@ -42,13 +42,16 @@ END $$;
 -- False if no query of the session's open cursors names a function that could run SQL without a frame in the error context, or a view.
 CREATE OR REPLACE FUNCTION pgland_shadow.may_fetch_from_compiled_function() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  own_schemas oid[] := ARRAY['pgland'::regnamespace, 'pgland_shadow'::regnamespace];
   words text[] := (SELECT pgland_shadow.list_words(string_agg(statement, ' ')) FROM pg_cursor() WHERE name <> '');
 BEGIN
   -- A SQL function can be inlined.
   RETURN words IS NOT NULL AND (
     EXISTS (SELECT FROM unnest(words) word WHERE strpos(word, '_to_xml') > 0 OR word IN ('ts_stat', 'ts_rewrite'))
-    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND NOT lanispl AND words @> pgland_shadow.list_words(proname))
-    OR EXISTS (SELECT FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class WHERE r.oid >= 16384 AND words @> pgland_shadow.list_words(relname)));
+    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND NOT lanispl
+               AND pronamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(proname))
+    OR EXISTS (SELECT FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class WHERE r.oid >= 16384
+               AND relnamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(relname)));
 END $$;
 
 -- False if the PL/pgSQL code in source has no exception handler that matches SQLSTATE 40001.
@@ -148,8 +151,9 @@ BEGIN
   caller_name := parse_ident(substr(caller, strpos(caller, 'function ') + 9), false);
   -- A loop's fetch has no frame either. While a cursor is open, the query may be a C function's, unless it is that of a loop.
   IF (is_script OR caller LIKE '% at FOR over %') AND EXISTS (SELECT FROM pg_cursor() WHERE name <> '') AND NOT EXISTS (
-    SELECT FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name AND NOT is_script
-      AND strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(ARRAY['', 'in'] || words[3:] || 'loop'::text, ' ')) > 0)
+    SELECT FROM (SELECT prosrc FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name
+                 UNION ALL SELECT current_query() WHERE caller_name = '{inline_code_block}') code
+    WHERE NOT is_script AND strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(ARRAY['', 'in'] || words[3:] || 'loop'::text, ' ')) > 0)
   THEN
     IF pgland_shadow.may_fetch_from_compiled_function() THEN
       RETURN false;
