@@ -15,6 +15,9 @@ type keyValue struct {
 	hash uint64
 }
 
+// assignedHash has the hash of a key's values, and the result of [insertedKey.hashInsertion].
+type assignedHash struct{ ofValues, ofInsertion uint64 }
+
 // recordAssignedKeys takes a write that changes a row of leaf from oldValues to newValues. It ignores changes of exemptNames.
 func (r *Recorder) recordAssignedKeys(root *table, leaf *catalog.Table, oldValues, newValues []value, exemptNames []string) {
 	for _, key := range root.insertedKeys {
@@ -33,12 +36,13 @@ func (r *Recorder) recordAssignedKey(root *table, leaf *catalog.Table, key inser
 	hash, _ := key.hashValues(values)
 	record := r.getKeyRecord(root, key)
 	switch {
-	case slices.ContainsFunc(values, func(cell value) bool { return cell.isNull }):
+	case slices.ContainsFunc(values, func(cell value) bool { return cell.isNull }) || !key.mayCoverRow(root, row):
 	case r.rule.Baseline == nil:
 		if !key.isWhole && len(record.assignedHashes) < r.rule.Limits.KeyCount {
-			record.assignedHashes = append(record.assignedHashes, hash)
+			record.assignedHashes = append(record.assignedHashes, assignedHash{hash, key.hashInsertion(hash, row)})
 		}
-	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(hash) && !record.isReleased(key, hash) && !r.allowsKey(leaf, key):
+	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row)) &&
+		!record.isReleased(key, hash) && !r.allowsKey(leaf, key):
 		r.comparison.assignedKeys[keyValue{keyID{root.OID, key.format}, hash}] = &violation{
 			table: root, key: root.formatRowKey(row), columns: key.columns, current: values[0], insertion: insertionOfDeletedKey,
 		}
@@ -53,10 +57,17 @@ func (r *Recorder) recordUpdateOfInsertedRow(write Write) error {
 		return nil
 	}
 	change, err := rowChange{table: root, before: version{write.Table, *write.Before}, after: version{write.Table, *write.After}}.parseValues()
-	if err == nil {
-		r.recordAssignedKeys(root, write.Table, change.oldValues, change.newValues, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	r.recordAssignedKeys(root, write.Table, change.oldValues, change.newValues, nil)
+	for _, key := range root.insertedKeys {
+		mayEnterIndex := !key.mayCoverRow(root, change.oldValues) || key.hashInsertion(0, change.oldValues) != key.hashInsertion(0, change.newValues)
+		if mayEnterIndex {
+			r.recordAssignedKey(root, write.Table, key, change.newValues)
+		}
+	}
+	return nil
 }
 
 // RecordReplacement takes an insert that replaces a row whose delete this recorder may not receive.

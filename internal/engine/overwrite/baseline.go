@@ -147,9 +147,10 @@ func (r *Recorder) BuildBaseline() (Baseline, error) {
 		}
 	}
 	baseline := r.builder.baseline
-	keyRecords := r.keyRecords
-	*r = *r.rule.NewRecorder()
-	r.keyRecords = keyRecords
+	emptied := r.rule.NewRecorder()
+	emptied.keyRecords = r.keyRecords
+	emptied.clock = r.clock
+	*r = *emptied
 	return baseline, nil
 }
 

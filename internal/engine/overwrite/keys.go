@@ -25,12 +25,14 @@ type InsertAnalysis struct {
 	Lookups          []Lookup `json:"lookups,omitempty"`
 	// IndexedRows has, by the result of [FormatColumnList], exactly the rows that the partial key with those columns covers. It omits a key if those are not known.
 	IndexedRows map[string]filter.Filter `json:"indexed_rows,omitempty"`
+	// ConditionColumns has the columns of the condition of each other partial key.
+	ConditionColumns map[string][]string `json:"condition_columns,omitempty"`
 	// IsSearched is true if a search of the table can precede an insert. SearchedRows covers the rows that those
 	// find in any execution. Only a rehearsal needs these fields.
 	IsSearched   bool          `json:"-"`
 	SearchedRows filter.Filter `json:"-"`
-	// MaySearchGeneratedKeys is true if such a search can be for a value that each execution generates anew.
-	MaySearchGeneratedKeys bool `json:"-"`
+	// RepeatableColumns lists the columns to which each insert gives the same values in two executions on equal data.
+	RepeatableColumns []string `json:"-"`
 }
 
 // FormatColumnList returns a text that identifies the columns of a key.
@@ -55,6 +57,8 @@ type KeyBaseline struct {
 	Prefix string `json:"prefix,omitempty"`
 	// Maximum, unless it is empty, is the greatest value of the first column in the other rows, in the canonical form of its class.
 	Maximum string `json:"maximum,omitempty"`
+
+	mayBeGenerated bool
 }
 
 func (k *KeyBaseline) canRefuse() bool {
@@ -98,6 +102,8 @@ type insertedKey struct {
 	hasDefault bool
 	// indexedRows has exactly the rows that the key covers. It is nil if those are not known.
 	indexedRows *filter.Filter
+	// conditionIndexes has the positions of the columns that then decide it.
+	conditionIndexes []int
 	// lookup is nil for the key of an index.
 	lookup *Lookup
 	// rehearsed is nil if the rule has no baseline.
@@ -137,6 +143,19 @@ func (k *insertedKey) hashValues(values []value) (hash uint64, canCollide bool) 
 	return xxhash.Sum64(encoded), true
 }
 
+// mayCoverRow reports whether row can be in the index of k.
+func (k *insertedKey) mayCoverRow(root *table, row []value) bool {
+	return k.indexedRows == nil || matchRow(*k.indexedRows, root.ListColumnNames, row) != filter.False
+}
+
+// hashInsertion returns the entry of [KeyBaseline.InsertedHashes] for row, whose values of k have this hash. It differs for a row outside a partial index.
+func (k *insertedKey) hashInsertion(hash uint64, row []value) uint64 {
+	for _, index := range k.conditionIndexes {
+		hash = xxhash.Sum64(appendField(binary.BigEndian.AppendUint64(nil, hash), string(newDigest(row[index], kindOther))))
+	}
+	return hash
+}
+
 // mayInsert reports whether the file can insert into root.
 func (r *Rule) mayInsert(root *catalog.Table) bool {
 	_, hasInsert := r.Analysis.Inserts[root.QualifiedName]
@@ -159,6 +178,10 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 			key.indexedRows = new(filter.All())
 		} else if isKnown {
 			key.indexedRows = &rows
+		} else {
+			for _, name := range r.Analysis.Inserts[root.QualifiedName].ConditionColumns[FormatColumnList(names)] {
+				key.conditionIndexes = append(key.conditionIndexes, max(root.FindColumn(name), 0)) // The column can have been dropped since.
+			}
 		}
 		if len(names) > 0 && r.protectsKey(root, key) && !slices.ContainsFunc(keys, func(other insertedKey) bool { return other.format == key.format }) {
 			keys = append(keys, key)
@@ -248,7 +271,7 @@ type keyRecord struct {
 	// Only a rehearsal has these. assignedHashes is of the values that it gave to a row without an insert of its own.
 	insertedHashes   []uint64
 	reinsertedHashes []uint64
-	assignedHashes   []uint64
+	assignedHashes   []assignedHash
 	// insertedPrefix is the text with which the first column begins in all inserted rows.
 	insertedPrefix      string
 	firstInsertedValues []value
@@ -342,8 +365,9 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		record := r.getKeyRecord(root, key)
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
-		if canCollide && len(record.insertedHashes)+len(record.reinsertedHashes) < r.rule.Limits.KeyCount && record.classifyHash(key, hash) {
-			record.addInsertedValue(hash, values)
+		hasRoom := len(record.insertedHashes)+len(record.reinsertedHashes) < r.rule.Limits.KeyCount
+		if canCollide && hasRoom && key.mayCoverRow(root, row) && record.classifyHash(key, hash) {
+			record.addInsertedValue(key.hashInsertion(hash, row), values)
 		}
 	}
 	return nil
@@ -352,14 +376,12 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 // findReinsertion returns nil unless a key of row, which a landing inserts into leaf, may be that of a row that someone has deleted.
 func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value) *violation {
 	var existingColumns, lookupColumns, unknownColumns []column
-	isRehearsedRow := false
 	for _, key := range root.insertedKeys {
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
 		switch {
-		case !canCollide || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash):
-		case key.rehearsed.InsertedHashes.hasHash(hash):
-			isRehearsedRow = isRehearsedRow || key.isWhole && !key.hasDefault
+		case !canCollide || !key.mayCoverRow(root, row) || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash):
+		case key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row)):
 		case key.rehearsed.ExistingHashes.hasHash(hash) && key.lookup != nil:
 			lookupColumns = append(lookupColumns, key.columns...)
 		case key.rehearsed.ExistingHashes.hasHash(hash):
@@ -367,10 +389,6 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 		case !(key.rehearsed.IsComplete && isMatch(key.rehearsed.CoveredRows, key.listColumnNames, values)) && !r.isNewKey(root, key, values):
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
-	}
-	if isRehearsedRow { // Its other keys are generated.
-		unknownColumns = nil
-		lookupColumns = nil
 	}
 	columns := slices.Concat(existingColumns, lookupColumns, unknownColumns)
 	if len(columns) == 0 {
@@ -402,11 +420,13 @@ func (r *Recorder) isNewKey(root *table, key insertedKey, values []value) bool {
 		return true
 	}
 	// A default that gave the rehearsal another value is taken for a generator.
-	if key.hasDefault && len(key.rehearsed.InsertedHashes) > 0 && slices.Contains(r.rule.Analysis.Inserts[root.QualifiedName].DefaultColumns, key.columns[0].name) {
+	inserts := r.rule.Analysis.Inserts[root.QualifiedName]
+	name := key.columns[0].name
+	if key.hasDefault && slices.Contains(inserts.DefaultColumns, name) && (len(key.rehearsed.InsertedHashes) > 0 || slices.Contains(inserts.GeneratedColumns, name)) {
 		return true
 	}
 	if key.rehearsed.Maximum == "" {
-		return key.hasDefault && r.rule.Analysis.HasHiddenWrites
+		return false
 	}
 	class := key.columns[0].class
 	canonical, isCanonical := class.Canonicalize([]byte(values[0].text))

@@ -87,7 +87,7 @@ func (s *keySearch) findCoveredRows(key insertedKey, record *keyRecord) filter.F
 	}
 	covered := filter.Or(filters...)
 	switch {
-	case len(filters) == 0 && len(s.keyReads) > 0 || !key.isExact || !s.inserts.IsSearched || s.inserts.MaySearchGeneratedKeys:
+	case len(filters) == 0 && len(s.keyReads) > 0 || !key.isExact || !s.inserts.IsSearched:
 	case s.inserts.SearchedRows.Implies(covered): // No execution searches another key.
 	case record.firstInsertedValues != nil && !isMatch(covered, key.listColumnNames, record.firstInsertedValues): // The file inserts keys without a search for them.
 	default:
@@ -98,8 +98,12 @@ func (s *keySearch) findCoveredRows(key insertedKey, record *keyRecord) filter.F
 
 // isMatch reports whether every row that has these values, in the columns that listNames returns, is one of rows.
 func isMatch(rows filter.Filter, listNames func() []string, values []value) bool {
+	return matchRow(rows, listNames, values) == filter.True
+}
+
+func matchRow(rows filter.Filter, listNames func() []string, values []value) filter.Truth {
 	if rows.IsAll() {
-		return true
+		return filter.True
 	}
 	relation := &changefeed.Relation{}
 	var tuple changefeed.Tuple
@@ -112,5 +116,5 @@ func isMatch(rows filter.Filter, listNames func() []string, values []value) bool
 		}
 	}
 	matcher := rows.Bind(relation)
-	return matcher.Match(tuple) == filter.True
+	return matcher.Match(tuple)
 }

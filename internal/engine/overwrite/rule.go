@@ -21,6 +21,8 @@ type Analysis struct {
 	// ReadTables names the root tables whose rows the change can read or collide with. With HasHiddenReads, that can be any.
 	ReadTables     []string `json:"read_tables,omitempty"`
 	HasHiddenReads bool     `json:"has_hidden_reads,omitempty"`
+	// GeneratesValues is true if two executions on equal data can compute different values, apart from the time. Only a rehearsal needs it.
+	GeneratesValues bool `json:"-"`
 	// Tables is by the qualified name of each root table in which the file can update or delete.
 	Tables map[string]TableAnalysis `json:"tables,omitempty"`
 }

@@ -118,6 +118,8 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 				return fmt.Errorf("list the keys of %s: %w", root.QualifiedName, err)
 			}
 			if isKey {
+				key.rehearsed = &described
+				described.mayBeGenerated = r.mayBeGenerated(r.getTable(root), key)
 				described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
 				rehearsed := builder.getTable(r.getTable(root))
 				rehearsed.Keys = append(rehearsed.Keys, described)
@@ -181,8 +183,8 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	}
 	described.ExistingHashes = newHashList(slices.AppendSeq(hashes, maps.Keys(record.oldHashes)))
 	for _, hash := range record.assignedHashes {
-		if record.classifyHash(key, hash) {
-			record.insertedHashes = append(record.insertedHashes, hash)
+		if record.classifyHash(key, hash.ofValues) {
+			record.insertedHashes = append(record.insertedHashes, hash.ofInsertion)
 		}
 	}
 	described.InsertedHashes = newHashList(record.insertedHashes)

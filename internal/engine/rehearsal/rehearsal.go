@@ -380,6 +380,7 @@ func (r *Rehearsal) listTables(ctx context.Context, connection *pgx.Conn) error 
 	return err
 }
 
+// remeasureSteps executes the file again if that can improve its durations, or show that it generates a key.
 func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	replay.Transaction.SetRecording(false)
 	total := execution.SumDurations(r.Evidence.Durations)
@@ -389,7 +390,7 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	}
 	writeCount := r.Result.CountWrites()
 	isWriteBound := writeCount >= minBulkWriteCount && total <= time.Duration(writeCount)*maxWarmWriteDuration
-	if total < minRetimedDuration || total > limit || isWriteBound {
+	if (total < minRetimedDuration || total > limit || isWriteBound) && !r.Evidence.Baseline.NeedsSecondExecution() {
 		return nil
 	}
 	if err := r.Program.UseSmallImages(r.Evidence.ReadableTables, r.Result); err != nil {
@@ -400,6 +401,7 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 		return err
 	}
 	replay.EarlierOutcome = r.outcome
+	replay.Transaction.GetOutcome().Overwrites.MarkGeneratedKeys(r.Evidence.Baseline)
 	for index, duration := range replay.Transaction.GetOutcome().ListDurations(r.Program) {
 		r.Evidence.Durations[index] = min(r.Evidence.Durations[index], duration)
 	}

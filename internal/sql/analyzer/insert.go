@@ -18,6 +18,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	}
 	listedRowCount := len(statement.SelectStmt.GetSelectStmt().GetValuesLists())
 	source.isShortList = statement.SelectStmt == nil || listedRowCount > 0 && listedRowCount <= maxShortListRows
+	source.isRepeatable = a.isRepeatableSource(statement, env)
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
@@ -60,7 +61,7 @@ func (a *analyzer) analyzeInsertedValues(target *relation, names []*pg.Node, sou
 			values[current.attribute.Name] = source.columns[index]
 		}
 	}
-	insert := &write{operation: operationInsert, target: target.base, insertedValues: values, hasShortList: source.isShortList}
+	insert := &write{operation: operationInsert, target: target.base, insertedValues: values, hasShortList: source.isShortList, hasRepeatableSource: source.isRepeatable}
 	triggerColumns := a.listTriggerColumns(table, operationInsert)
 	for _, name := range table.ListColumnNames() {
 		current := table.Attributes[name]

@@ -5,6 +5,8 @@ package analyzer
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -65,10 +67,10 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 			inserts.Lookups = append(inserts.Lookups, overwrite.Lookup{Columns: columns, Rows: rows})
 		}
 	}
-	inserts.IndexedRows = a.findIndexedRows(root)
+	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
 	inserts.SearchedRows = filter.Or(searchedRows...)
 	inserts.IsSearched = len(scans) > 0
-	inserts.MaySearchGeneratedKeys = a.generatesValues() && slices.ContainsFunc(scans, a.canSearchWrittenValues)
+	inserts.RepeatableColumns = a.listRepeatableColumns(root)
 	return inserts
 }
 
@@ -101,37 +103,57 @@ func (a *analyzer) generatesValues() bool {
 	return a.callsUnrepeatable || a.IsOpaque() || slices.ContainsFunc(a.writes, func(current *write) bool { return len(current.generatedColumns) > 0 })
 }
 
-// canSearchWrittenValues reports whether the condition of scan can have values that the execution itself has produced.
-func (a *analyzer) canSearchWrittenValues(scan *access) bool {
-	isFound := scan.isNested
-	scan.getCondition().visit(func(comparison *term) {
-		isFound = isFound || comparison.written != nil || comparison.source != nil && len(a.inserts[comparison.source.access.table.RootOID]) > 0
+// listRepeatableColumns returns [overwrite.InsertAnalysis.RepeatableColumns] of root. It only saves the rehearsal a second execution.
+func (a *analyzer) listRepeatableColumns(root *catalog.Table) []string {
+	hasOneStatementInsert := len(a.temporaryTables) == 0 && !slices.ContainsFunc(a.writes, func(current *write) bool {
+		return current.operation == operationInsert && current.target.site.runsInStatement && current.target.table.RootOID != root.OID
+	}) && len(a.writeSets[root.OID].inserts) == 1
+	return slices.DeleteFunc(root.ListColumnNames(), func(name string) bool {
+		return slices.ContainsFunc(a.writeSets[root.OID].inserts, func(insert *write) bool {
+			value := insert.insertedValues[name]
+			if value == nil || value.mayBeDefault || slices.Contains(a.listTriggerColumns(insert.target.table, operationInsert), name) {
+				return true
+			}
+			isCopy := value.access != nil && value.access.kind == accessScan && len(a.inserts[value.access.table.RootOID]) == 0 && len(a.getWriteSet(value.access.table).updatesByColumn[value.attribute.Name]) == 0
+			return !isCopy && value.literals == nil && !(hasOneStatementInsert && insert.hasRepeatableSource)
+		})
 	})
-	return isFound
 }
 
-// findIndexedRows returns [overwrite.InsertAnalysis.IndexedRows] of root.
-func (a *analyzer) findIndexedRows(root *catalog.Table) map[string]filter.Filter {
+// isRepeatableSource reports whether a top-level INSERT calls only built-in functions that are not volatile.
+func (a *analyzer) isRepeatableSource(statement *pg.InsertStmt, env environment) bool {
+	return !env.isNested && !syntax.Contains(statement, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		return isCall && a.canCall(call, func(function *functionDefinition) bool { return !function.IsBuiltin || function.Volatility == "v" })
+	})
+}
+
+// describePartialKeys returns [overwrite.InsertAnalysis.IndexedRows] and [overwrite.InsertAnalysis.ConditionColumns] of root.
+func (a *analyzer) describePartialKeys(root *catalog.Table) (indexedRows map[string]filter.Filter, conditionColumns map[string][]string) {
 	table := a.schema.getTable(root.OID)
-	indexedRows := map[string]filter.Filter{}
+	indexedRows = map[string]filter.Filter{}
+	conditionColumns = map[string][]string{}
 	for _, key := range root.ConflictKeys {
 		if !key.IsPartial || table == nil {
 			continue
 		}
-		var predicates []string
+		var predicates, columns []string
 		for _, index := range table.UniqueIndexes {
 			if sliceset.ContainsAll(key.Columns, index.Columns) && (index.HasExpressions || sliceset.ContainsAll(index.Columns, key.Columns)) {
 				predicates = sliceset.Add(predicates, index.Predicate)
+				columns = sliceset.Add(columns, index.ExpressionColumns...)
 			}
 		}
-		if len(predicates) != 1 {
-			continue
+		name := overwrite.FormatColumnList(key.Columns)
+		if len(predicates) == 1 {
+			if rows, isExact := a.translatePredicate(table, predicates[0]); isExact {
+				indexedRows[name] = rows
+				continue
+			}
 		}
-		if rows, isExact := a.translatePredicate(table, predicates[0]); isExact {
-			indexedRows[overwrite.FormatColumnList(key.Columns)] = rows
-		}
+		conditionColumns[name] = sliceset.Intersect(root.ListColumnNames(), columns)
 	}
-	return indexedRows
+	return indexedRows, conditionColumns
 }
 
 // translatePredicate returns the rows of an index of table with this predicate, which can be empty.

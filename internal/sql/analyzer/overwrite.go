@@ -163,6 +163,7 @@ func (a *analyzer) listReadTables() []string {
 
 func (a *analyzer) describeOverwrites() overwrite.Analysis {
 	analysis := overwrite.Analysis{Tables: map[string]overwrite.TableAnalysis{}, Inserts: a.describeInserts(), ReadTables: a.listReadTables()}
+	analysis.GeneratesValues = a.generatesValues()
 	analysis.HasHiddenReads = slices.ContainsFunc(a.opaqueOrigins, func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange })
 	analysis.HasHiddenWrites = slices.ContainsFunc(a.sites, func(current *site) bool {
 		return current.hidesWrites && (current.runsInStatement || current.runsInTrigger)

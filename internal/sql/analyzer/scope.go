@@ -12,6 +12,8 @@ import (
 type relation struct {
 	// isShortList is set only for the source of an insert. See write.hasShortList.
 	isShortList bool
+	// isRepeatable is [write.hasRepeatableSource] for the source of an insert.
+	isRepeatable bool
 	// schema is set only for a table without an alias.
 	schema, name string
 	columns      []*column

@@ -49,6 +49,8 @@ type write struct {
 	defaultColumns []string
 	// hasShortList is true for an insert of a VALUES list with at most maxShortListRows rows.
 	hasShortList bool
+	// hasRepeatableSource is the result of isRepeatableSource for an INSERT statement.
+	hasRepeatableSource bool
 	// insertedRows restricts the rows of an insert. It may be nil.
 	insertedRows []*term
 	// insertedValues has the values of an insert by column. It may be nil.
