@@ -20,7 +20,7 @@ Only unique indexes were keys. A list of the rows that the rehearsal had read co
 
 - An insert without a search into a table without a unique key. Nothing identifies the row.
 - A search without a unique key over more rows than the limit, under row security, in dynamic SQL, or without any column. Refusing each unlisted value would refuse every idempotent credit of a large ledger after one new account.
-- An unread unique key of a large table, if the insert is unconditional, or if a function searches for it and the file generates values. Refusing the latter would refuse each insert whose trigger upserts by `NEW.id`.
+- An unread unique key of a large table, if the insert is unconditional. Refusing it would refuse each plain insert into a large table whose source has gained a row.
 
 An exact answer needs the keys that were deleted since the rehearsal. The change feed has only the replica identity, loses its history at a change of leader, and lags behind a `direct` landing.
 

@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,12 +39,20 @@ func TestGeneratedValuesFollowTheLocksOfTheFile(t *testing.T) {
 		"second identity column": {"numbered_events", bulkCreditSQL + `INSERT INTO numbered_events (account_id, is_landed) SELECT account_id, true FROM fees`, true},
 		"foreign key to a peer": {"transfers", bulkCreditSQL + `INSERT INTO transfers (account_id, peer_id, is_landed)
 			SELECT 31 - id, id, true FROM accounts WHERE id <= 30`, true},
-		"clock":      {"timed_events", bulkCreditSQL + `INSERT INTO timed_events (account_id, is_landed) SELECT account_id, true FROM fees`, false},
+		"clock": {"timed_events", bulkCreditSQL + `INSERT INTO timed_events (account_id, is_landed) SELECT account_id, true FROM fees`, false},
+		"clock in a temporary default": {"timed_events", bulkCreditSQL + `CREATE TEMP TABLE pending (id timestamptz DEFAULT clock_timestamp(), account_id int);
+			INSERT INTO pending (account_id) SELECT account_id FROM fees; INSERT INTO timed_events SELECT id, account_id, true FROM pending`, false},
+		"clock in a domain of a temporary table": {"timed_events", bulkCreditSQL + `CREATE TEMP TABLE pending (id event_time, account_id int);
+			INSERT INTO pending (account_id) SELECT account_id FROM fees; INSERT INTO timed_events SELECT id, account_id, true FROM pending`, false},
 		"FOR UPDATE": {"events", `SELECT FROM accounts WHERE id <= 30 FOR NO KEY UPDATE;` + insertForFees, false},
 		"LOCK":       {"events", `INSERT INTO notes VALUES (1); LOCK accounts IN EXCLUSIVE MODE;` + insertForFees, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, eventSchemaSQL)
+			schemaSQL := eventSchemaSQL
+			if strings.Contains(test.source, "event_time") {
+				schemaSQL += `CREATE DOMAIN event_time AS timestamptz DEFAULT clock_timestamp();`
+			}
+			f := newFixture(t, schemaSQL)
 			f.beforeFence = func() {
 				f.write(`INSERT INTO ` + test.table + ` (account_id, is_landed) SELECT id, false FROM accounts FOR NO KEY UPDATE SKIP LOCKED`)
 			}

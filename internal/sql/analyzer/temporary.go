@@ -105,6 +105,11 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 	}
 	opened.temporaryName = name
 	env.site.sessionUse.TemporaryReads = sliceset.Add(env.site.sessionUse.TemporaryReads, name)
+	if isTarget { // The types of its columns are not known, so any domain can supply a default.
+		for _, expression := range a.schema.getImplicitCode().DomainExpressions {
+			env.site.addSequences(syntax.ParseExpression(expression))
+		}
+	}
 	if isTarget && a.hasComplexTemporaryTable {
 		env.site.addTemporaryWrite(footprint.AnyName)
 	} else if isTarget {
@@ -113,7 +118,10 @@ func (a *analyzer) openTemporaryTable(name string, isTarget bool, env environmen
 	return opened
 }
 
-// checkTemporaryDefinition looks for defaults and constraints that could run the user's code later.
+// advancingFunctions return values that depend on when they are called.
+var advancingFunctions = []string{"nextval", "clock_timestamp", "statement_timestamp", "uuidv7"}
+
+// checkTemporaryDefinition looks for defaults and constraints that could run the user's code or one of advancingFunctions later.
 func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
 	a.hasComplexTemporaryTable = a.hasComplexTemporaryTable || syntax.Contains(statement, canChangeValues)
 	if syntax.Contains(statement, createsSequence) {
@@ -123,7 +131,7 @@ func (a *analyzer) checkTemporaryDefinition(statement any, env environment) {
 		like, isLike := node.(*pg.TableLikeClause)
 		call, _ := node.(*pg.FuncCall)
 		usesDatabase := call != nil && a.canCall(call, func(function *functionDefinition) bool {
-			return !function.IsBuiltin || function.Name == "nextval" || a.summarizeFunction(function).usesDatabase
+			return !function.IsBuiltin || slices.Contains(advancingFunctions, function.Name) || a.summarizeFunction(function).usesDatabase
 		})
 		return usesDatabase || isLike && like.Options != 0
 	}) {
