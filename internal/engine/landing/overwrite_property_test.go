@@ -37,7 +37,7 @@ func (f *fixture) recordCase(outcome landing.Outcome, err error, lease store.Lea
 
 func TestOverwriteGuaranteeUnderDirect(t *testing.T) {
 	f := newFixture(t, overwritetest.SchemaSQL)
-	plan := overwritetest.Plan{Forms: overwritetest.AllForms, DefaultCaseCount: 100, Land: func(current overwritetest.Case) error {
+	plan := overwritetest.Plan{Forms: overwritetest.AllForms, HasSpecialCases: true, DefaultCaseCount: 100, Land: func(current overwritetest.Case) error {
 		request := f.prepare(current.Source)
 		request.OldestRunningXID = current.OldestRunningXID
 		current.CommitCustomerWrites()
@@ -48,7 +48,7 @@ func TestOverwriteGuaranteeUnderDirect(t *testing.T) {
 
 func TestOverwriteGuaranteeUnderOptimistic(t *testing.T) {
 	f := newFixture(t, overwritetest.SchemaSQL)
-	plan := overwritetest.Plan{Forms: overwritetest.AllForms, DefaultCaseCount: 40, Land: func(current overwritetest.Case) error {
+	plan := overwritetest.Plan{Forms: overwritetest.AllForms, HasSpecialCases: true, DefaultCaseCount: 40, Land: func(current overwritetest.Case) error {
 		request := f.prepare(current.Source, 0)
 		request.OldestRunningXID = current.OldestRunningXID
 		forced := f.lander.NewLanding(request)

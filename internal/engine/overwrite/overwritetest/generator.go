@@ -108,9 +108,12 @@ type statement struct {
 
 // scenario is one generated case.
 type scenario struct {
-	table         string
-	statements    []statement
-	allowedColumn string
+	table                    string
+	statements               []statement
+	allowedColumn            string
+	allowsOnlyFirstPartition bool
+	// setupSQL follows the insert of the initial rows.
+	setupSQL string
 	// emptyColumn is NULL in every initial row.
 	emptyColumn string
 	customerSQL string
@@ -182,12 +185,14 @@ func (s *scenario) formatReset() string {
 	return fmt.Sprintf(`UPDATE item_rates SET rate = 5; DELETE FROM %s;
 		INSERT INTO %[1]s SELECT id, id %% 2, 100 + 10 * (id / 4), 10, CASE WHEN id <> 3 THEN 'open' END,
 		  '{"plan": "trial", "theme": "light", "limits": {"daily": 1}}', '2000-01-01 00:00Z' FROM generate_series(1, 4) id;
-		UPDATE %[1]s SET %[2]s = NULL WHERE %[2]s IS NOT NULL`, s.table, s.emptyColumn)
+		UPDATE %[1]s SET %[2]s = NULL WHERE %[2]s IS NOT NULL; %[3]s`, s.table, s.emptyColumn, s.setupSQL)
 }
 
 func (s *scenario) formatSource() string {
 	lines := []string{"-- pgland:drift max 1000"}
-	if s.allowedColumn != "" {
+	if s.allowsOnlyFirstPartition {
+		lines = append(lines, "-- pgland:overwrite first_items."+s.allowedColumn)
+	} else if s.allowedColumn != "" {
 		lines = append(lines, "-- pgland:overwrite "+s.table+"."+s.allowedColumn)
 	}
 	for _, current := range s.statements {

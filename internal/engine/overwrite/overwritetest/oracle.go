@@ -42,7 +42,7 @@ func (s *scenario) recordHistory(t *testing.T, connection *pgx.Conn) (recorded h
 		_, err := transaction.Exec(t.Context(), current.sql)
 		require.NoError(t, err, current.sql)
 		var rows snapshot
-		query := `SELECT now(), jsonb_object_agg(id, jsonb_build_object('version', xmin::text, 'cells', to_jsonb(i))) FROM ` + s.table + ` i`
+		query := `SELECT now(), jsonb_object_agg(id, jsonb_build_object('version', xmin::text, 'cells', to_jsonb(i))) FROM ` + s.table + ` i WHERE tier >= 0`
 		require.NoError(t, transaction.QueryRow(t.Context(), query).Scan(&recorded.now, &rows))
 		recorded.snapshots = append(recorded.snapshots, rows)
 	}
@@ -56,8 +56,7 @@ func (s *scenario) findLostWrite(rehearsal, landing history) string {
 		isRehearsed := existed && rehearsal.getLast()[id].Version != seen.Version
 		for name, value := range current.Cells {
 			isTheirs := isRehearsed && !reflect.DeepEqual(value, seen.Cells[name]) || !isRehearsed && current.Version != seen.Version
-			isAllowed := s.allowedColumn == "*" || s.allowedColumn == name
-			if isTheirs && !isAllowed && !s.isKept(cell{id, name, isRehearsed}, rehearsal, landing) {
+			if isTheirs && !s.isAllowed(id, name) && !s.isKept(cell{id, name, isRehearsed}, rehearsal, landing) {
 				return fmt.Sprintf("%s of row %d was %v and became %v", name, id, value, landing.getLast()[id].Cells[name])
 			}
 		}
@@ -65,11 +64,16 @@ func (s *scenario) findLostWrite(rehearsal, landing history) string {
 	for id := range landing.getLast() {
 		_, existed := rehearsal.getFirst()[id]
 		_, exists := landing.getFirst()[id]
-		if existed && !exists && s.allowedColumn != "*" {
+		if existed && !exists && !s.isAllowed(id, "id") {
 			return fmt.Sprintf("the deleted row %d was inserted again", id)
 		}
 	}
 	return ""
+}
+
+// isAllowed reports whether the directive covers the column with this name in the row id.
+func (s *scenario) isAllowed(id int, name string) bool {
+	return (s.allowedColumn == "*" || s.allowedColumn == name) && (!s.allowsOnlyFirstPartition || id < firstPartitionBound)
 }
 
 type cell struct {

@@ -51,6 +51,8 @@ type Plan struct {
 	Forms            Forms
 	NeedsKey         bool
 	DefaultCaseCount int
+	// HasSpecialCases adds half as many cases with partial indexes, a second key, a directive for a partition, or a write in a trigger's condition.
+	HasSpecialCases bool
 	// IsStricter allows it to refuse what an execution as written passes.
 	IsStricter bool
 	// Land rehearses and lands a case. It returns nil, a *model.Refusal or ErrNotApplicable.
@@ -141,7 +143,10 @@ func (f *Fixture) VerifyPlan(plan Plan) {
 	}
 	counts := map[string]int{}
 	for seed := *firstSeed; int(seed-*firstSeed)-counts[resultSkipped] < requiredCount; seed++ {
-		counts[f.verifyCase(plan, seed)]++
+		counts[f.verifyCase(plan, seed, drawScenario(rand.New(rand.NewPCG(seed, 0)), plan))]++
+		if plan.HasSpecialCases && seed%2 == 0 {
+			counts["special case: "+f.verifyCase(plan, seed, drawSpecialScenario(rand.New(rand.NewPCG(seed, 1))))]++
+		}
 		require.Less(f.t, counts[resultSkipped], 5*requiredCount, "the plan applies to too few cases")
 	}
 	f.t.Log(counts)
@@ -156,8 +161,7 @@ const (
 	resultSkipped      = "not applicable"
 )
 
-func (f *Fixture) verifyCase(plan Plan, seed uint64) string {
-	drawn := drawScenario(rand.New(rand.NewPCG(seed, 0)), plan)
+func (f *Fixture) verifyCase(plan Plan, seed uint64, drawn scenario) string {
 	f.Commit(drawn.formatReset())
 	current := Case{Seed: seed, Table: drawn.table, Source: drawn.formatSource(), OldestRunningXID: f.AssignXID()}
 	description := fmt.Sprintf("seed %d:\n%s\nafter %s", seed, current.Source, drawn.customerSQL)

@@ -21,3 +21,21 @@ END $$;
 CREATE TRIGGER stamp BEFORE UPDATE ON stamped_items FOR EACH ROW EXECUTE FUNCTION stamp_item();
 
 CREATE FUNCTION execute_item_command(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE btrim(command); END';
+
+-- No row is in this index.
+CREATE TABLE indexed_items (LIKE items INCLUDING ALL);
+CREATE UNIQUE INDEX ON indexed_items (tier) WHERE id > 100;
+
+-- A row with a negative tier is soft-deleted.
+CREATE TABLE archived_items (LIKE items);
+CREATE UNIQUE INDEX ON archived_items (id) WHERE tier >= 0;
+
+CREATE TABLE ranked_items (LIKE items INCLUDING ALL, rank int UNIQUE);
+
+CREATE TABLE conditional_items (LIKE items INCLUDING ALL);
+CREATE FUNCTION reset_second_item() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE conditional_items SET balance = 0, price = 0, status = 'reset' WHERE id = 2;
+  RETURN false;
+END $$;
+CREATE TRIGGER stamp AFTER UPDATE ON conditional_items FOR EACH ROW WHEN (NEW.id = 1 AND reset_second_item()) EXECUTE FUNCTION stamp_item();

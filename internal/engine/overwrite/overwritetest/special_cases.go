@@ -1,0 +1,86 @@
+package overwritetest
+
+// This file generates the cases that need a table or a directive of their own.
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+)
+
+// firstPartitionBound is the least id that the partition first_items lacks.
+const firstPartitionBound = 3
+
+func drawSpecialScenario(random *rand.Rand) scenario {
+	drawCase := drawElement(random, drawPartitionDirective, drawUnrelatedInsert, drawWriteInTriggerCondition, drawWriteOfArchivedRows, drawReplacedRank, drawNestedConstants)
+	drawn := scenario{emptyColumn: "updated_at"}
+	column := drawCase(random, &drawn)
+	drawn.customerSQL += drawCustomerWrite(random, drawn.table, column) + "; " + drawCustomerWrite(random, drawn.table, column)
+	if drawn.table == "archived_items" {
+		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "WHERE id =", "WHERE tier >= 0 AND id =")
+	}
+	return drawn
+}
+
+// Each of the following functions sets the table and the statements of drawn, and returns a prefix of the columns that customers update.
+
+func drawPartitionDirective(random *rand.Rand, drawn *scenario) string {
+	assigned := drawElement(random, proposalAssignments...)
+	drawn.table = "partitioned_items"
+	drawn.allowedColumn = drawElement(random, "*", assigned.column)
+	drawn.allowsOnlyFirstPartition = true
+	drawn.addStatement(assigned, drawElement(random, AllForms...), "true")
+	return strings.TrimPrefix(assigned.column, "updated_at")
+}
+
+// drawUnrelatedInsert deletes a row, and inserts its values under another key.
+func drawUnrelatedInsert(random *rand.Rand, drawn *scenario) string {
+	drawn.table = drawElement(random, "indexed_items", "partitioned_items")
+	drawn.statements = []statement{{sql: fmt.Sprintf(`DO $$ DECLARE item %[1]s; BEGIN DELETE FROM %[1]s WHERE id = %d RETURNING * INTO item;
+		IF FOUND THEN item.id := 7; INSERT INTO %[1]s SELECT (item).*; END IF; END $$`, drawn.table, 1+random.IntN(2))}}
+	return ""
+}
+
+// drawWriteInTriggerCondition updates the first row, whose trigger's condition writes the second.
+func drawWriteInTriggerCondition(random *rand.Rand, drawn *scenario) string {
+	assigned := drawElement(random, proposalAssignments...)
+	assigned.hasConsent = false
+	drawn.table = "conditional_items"
+	drawn.addStatement(assigned, PlainForms[0], "i.id = 1")
+	return strings.TrimPrefix(assigned.column, "updated_at")
+}
+
+// drawWriteOfArchivedRows inserts into a partial index, and writes rows outside it that have the same keys.
+func drawWriteOfArchivedRows(random *rand.Rand, drawn *scenario) string {
+	const table = "archived_items"
+	drawn.table = table
+	drawn.setupSQL = `INSERT INTO archived_items (id, tier, balance) SELECT generate_series(1, 4), -1, 0`
+	drawn.statements = drawElement(random,
+		[]statement{{sql: `DELETE FROM archived_items WHERE tier < 0`}, {sql: strings.ReplaceAll(insertTemplate, "{table}", table) + ` ON CONFLICT DO NOTHING`}},
+		[]statement{{sql: `UPDATE archived_items SET balance = balance + 1 WHERE tier < 0`}, {sql: strings.ReplaceAll(insertTemplate, "{table}", table) + ` ON CONFLICT DO NOTHING`}},
+		[]statement{{sql: `INSERT INTO archived_items (id, tier) SELECT n, -count(i.id) FROM generate_series(1, 5) n LEFT JOIN archived_items i ON id = n AND tier >= 0 GROUP BY n`}})
+	return ""
+}
+
+// drawReplacedRank gives the rank of the first row to another.
+func drawReplacedRank(random *rand.Rand, drawn *scenario) string {
+	id := 2 + random.IntN(3)
+	drawn.table = "ranked_items"
+	drawn.setupSQL = `UPDATE ranked_items SET rank = id`
+	drawn.statements = drawElement(random,
+		[]statement{{sql: `DELETE FROM ranked_items WHERE rank IS NOT NULL`}, {sql: fmt.Sprintf(`INSERT INTO ranked_items (id, tier, rank) VALUES (%d, 0, 1)`, id)}},
+		[]statement{
+			{sql: fmt.Sprintf(`DELETE FROM ranked_items WHERE id = %d`, id)},
+			{sql: fmt.Sprintf(`INSERT INTO ranked_items (id, tier, rank) VALUES (%d, 0, 1) ON CONFLICT (rank) DO UPDATE SET id = excluded.id`, id)},
+		})
+	return ""
+}
+
+// drawNestedConstants raises each initial balance by 5, with constants or not, and a customer inserts a row.
+func drawNestedConstants(random *rand.Rand, drawn *scenario) string {
+	drawn.table = "items"
+	drawn.customerSQL = fmt.Sprintf(`INSERT INTO items (id, tier, balance) VALUES (9, 1, %d); `, drawElement(random, 100, 110))
+	value := drawElement(random, "CASE i.id WHEN 4 THEN 115 ELSE 105 END", "i.balance + 5")
+	drawn.addStatement(assignment{"balance", value, "true", false}, drawElement(random, AllForms[:2]...), "true")
+	return "status"
+}
