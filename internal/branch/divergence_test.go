@@ -30,17 +30,11 @@ func TestHostCopiesNoStandbyWithADiscardedHistory(t *testing.T) {
 			f := newFixture(t, 1, postgres.Settings{"synchronous_standby_names": "", "wal_keep_size": "1GB"})
 			f.Primary.Exec(t, "UPDATE pgland.settings SET cluster_size = 1")
 			expectedCount := pgtest.QueryValue[int](t, f.Connect(t), countAccountsSQL)
-			dataDirectory := f.Primary.Instance.DataDirectory
-			f.Primary.Stop(t)
-			require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", dataDirectory, dataDirectory+".snapshot").Run())
-			f.Primary.Start(t)
+			revertDisk := takeDiskSnapshot(t, f.Primary)
 			f.Primary.Exec(t, "DELETE FROM accounts WHERE id > 1; SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 20))")
 			f.Primary.Exec(t, "CHECKPOINT")
 			f.Primary.WaitForStandby(t, f.Standbys[0])
-			f.Primary.Kill(t)
-			require.NoError(t, os.RemoveAll(dataDirectory))
-			require.NoError(t, os.Rename(dataDirectory+".snapshot", dataDirectory))
-			f.Primary.Start(t)
+			revertDisk()
 			f.Primary.Exec(t, laterSQL)
 
 			config := f.newConfig()
@@ -110,4 +104,44 @@ func TestSecondPromotionFromOnePositionNeedsNoBaseBackup(t *testing.T) {
 
 	assert.Equal(t, expectedCount, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), countAccountsSQL))
 	assert.Equal(t, "1", f.getBaseBackupCount(config.Name))
+}
+
+// The host is stopped during the restore, and starts after the restored primary has passed the position of its snapshot.
+func TestHostOpensNoBranchOfADiscardedHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0, postgres.Settings{"wal_keep_size": "1GB"})
+	expectedCount := pgtest.QueryValue[int](t, f.Connect(t), countAccountsSQL)
+	revertDisk := takeDiskSnapshot(t, f.Primary)
+	f.Primary.Exec(t, "DELETE FROM accounts WHERE id > 1")
+	config := f.newConfig()
+	stopHost := branchtest.RunHost(t, config)
+	require.NoError(t, f.openBranch(postgres.Superuser).Close(f.ctx))
+	stopHost()
+	discardedLSN := f.getInsertLSN()
+	revertDisk()
+	for f.getFlushLSN() < discardedLSN {
+		f.Primary.Exec(t, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 3 << 20))")
+	}
+
+	branchtest.RunHost(t, config)
+	// Without MinLSN, a recent snapshot suffices.
+	opened, err := f.fleet.Open(f.ctx, branch.Request{Principal: "test", LoginRole: postgres.Superuser})
+	require.NoError(t, err)
+	assert.Equal(t, expectedCount, pgtest.QueryValue[int](t, f.connect(opened), countAccountsSQL))
+	require.NoError(t, opened.Close(f.ctx))
+	assert.Equal(t, expectedCount, pgtest.QueryValue[int](t, f.connect(f.openBranch(postgres.Superuser)), countAccountsSQL))
+}
+
+// takeDiskSnapshot returns a function that restarts node from its present files.
+func takeDiskSnapshot(t *testing.T, node *pgtest.Node) (revertDisk func()) {
+	dataDirectory := node.Instance.DataDirectory
+	node.Stop(t)
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", dataDirectory, dataDirectory+".snapshot").Run())
+	node.Start(t)
+	return func() {
+		node.Kill(t)
+		require.NoError(t, os.RemoveAll(dataDirectory))
+		require.NoError(t, os.Rename(dataDirectory+".snapshot", dataDirectory))
+		node.Start(t)
+	}
 }

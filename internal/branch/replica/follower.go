@@ -218,6 +218,11 @@ func (f *follower) takeSnapshot(ctx context.Context, working *standby) (_ *snaps
 	}
 	stoppedAt := time.Now()
 	result := &snapshot{Boundary: boundary, CompleteLSN: max(working.limit.LSN, boundary.LSN), Time: working.limit.Time}
+	if previous := f.snapshots.getNewest(); previous != nil && previous.Boundary == boundary {
+		result.Fingerprint = previous.Fingerprint // The Log can start at the boundary.
+	} else if result.Fingerprint, err = f.log.ComputeFingerprint(boundary.LSN); err != nil {
+		return nil, 0, err
+	}
 	if err := f.snapshots.add(ctx, working.DataDirectory, result); err != nil {
 		return nil, 0, err
 	}

@@ -17,7 +17,7 @@
 //
 //  1. Only a stopped directory is cloned, so every storage driver is consistent.
 //  2. Snapshots are immutable. Any other directory is discarded after a failure.
-//  3. A snapshot is used only if the primary's history contains it.
+//  3. A snapshot is used only if the primary's history contains it, and its WAL has the same last bytes.
 //  4. After each promotion, the replay position is checked against the Log.
 package replica
 
@@ -254,6 +254,9 @@ func (r *Replica) followPrimary(ctx context.Context) error {
 			r.discardCopy()
 		}
 	}
+	if err := r.dropForeignWAL(ctx, source); err != nil {
+		return err
+	}
 
 	follower := newFollower(r, source)
 	if newest := r.snapshots.getNewest(); newest != nil {
@@ -268,6 +271,34 @@ func (r *Replica) followPrimary(ctx context.Context) error {
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	return err
+}
+
+// dropForeignWAL drops the snapshots and the Log whose positions hold other bytes on source.
+func (r *Replica) dropForeignWAL(ctx context.Context, source *source) error {
+	for newest := r.snapshots.getNewest(); newest != nil; newest = r.snapshots.getNewest() {
+		isForeign, err := newest.Fingerprint.DiffersFrom(ctx, source.config)
+		if err != nil {
+			return err
+		}
+		if !isForeign {
+			break
+		}
+		r.snapshots.retain(func(candidate *snapshot) bool { return candidate != newest })
+		r.closeLog()
+	}
+	if r.log == nil {
+		return nil
+	}
+	end, _ := r.log.GetEnd()
+	if !source.history.Contains(r.log.History.GetPoint(end.LSN)) {
+		return nil // CreateSuccessor keeps only what precedes the fork.
+	}
+	fingerprint, readError := r.log.ComputeFingerprint(end.LSN)
+	isForeign, err := fingerprint.DiffersFrom(ctx, source.config)
+	if isForeign || readError != nil {
+		r.closeLog()
 	}
 	return err
 }

@@ -29,7 +29,8 @@ const (
 
 // snapshot is a ready snapshot: an immutable, cleanly stopped data directory.
 type snapshot struct {
-	Boundary wal.Boundary `json:"boundary"`
+	Boundary    wal.Boundary    `json:"boundary"`
+	Fingerprint wal.Fingerprint `json:"fingerprint,omitzero"`
 	// CompleteLSN is a position up to which no record ends after Boundary.
 	CompleteLSN wal.LSN   `json:"complete_lsn"`
 	Time        time.Time `json:"time"`

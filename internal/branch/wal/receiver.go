@@ -73,27 +73,8 @@ func FetchHistory(ctx context.Context, connection *pgconn.PgConn, identity Ident
 
 // HasRemoved reports whether the server at config says that it no longer has the WAL at lsn, which must precede its flush position.
 func HasRemoved(ctx context.Context, config *pgconn.Config, lsn LSN) bool {
-	ctx, cancel := context.WithTimeout(ctx, upstreamTimeout)
-	defer cancel()
-	connection, err := Connect(ctx, config)
-	if err != nil {
-		return false
-	}
-	defer connection.Conn().Close()
-	connection.Frontend().SendQuery(&pgproto3.Query{String: "START_REPLICATION " + lsn.String()})
-	for err = connection.Frontend().Flush(); err == nil; {
-		var message pgproto3.BackendMessage
-		message, err = connection.ReceiveMessage(ctx)
-		switch message := message.(type) {
-		case *pgproto3.ErrorResponse:
-			return message.Code == pgerrcode.UndefinedFile
-		case *pgproto3.CopyData:
-			if len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
-				return false
-			}
-		}
-	}
-	return false
+	_, err := fetchBytes(ctx, config, lsn.String(), 1)
+	return sqlstate.GetCode(err) == pgerrcode.UndefinedFile
 }
 
 // Receive appends the WAL of the server at config to log, until ctx ends or an
