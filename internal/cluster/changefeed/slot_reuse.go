@@ -180,13 +180,5 @@ func (f *Feed) CleanStandbys(ctx context.Context) {
 func (f *Feed) cleanStandby(ctx context.Context, config *pgx.ConnConfig) error {
 	ctx, cancel := context.WithTimeout(ctx, f.config.ServerTimeout)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer closeConn(ctx, conn)
-	_, err = conn.Exec(ctx, `
-		SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-		WHERE pg_is_in_recovery() AND database = current_database() AND starts_with(slot_name, $1) AND NOT active AND NOT synced`, install.FeedSlotPrefix)
-	return err
+	return install.DropStandbySlots(ctx, config)
 }

@@ -56,7 +56,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 		if err := executeWithLockRetry(ctx, connection, ownTables, dropPublicationsSQL); err != nil {
 			return fmt.Errorf("drop the publications: %w", err)
 		}
-		return errors.Join(dropLogins(ctx, connection), DropFeedSlots(ctx, connection, FeedSlotPrefix))
+		return errors.Join(dropLogins(ctx, connection), dropSlotsOnAllNodes(ctx, connection))
 	case isVersionError && versionError.Installed == 0: // A dump of the schema has no rows.
 	case err != nil:
 		return err
@@ -107,7 +107,7 @@ func Uninstall(ctx context.Context, adminURL string, force bool) error {
 	if err := executeWithLockRetry(ctx, connection, ownTables, strings.Join(statements, "; ")); err != nil {
 		return fmt.Errorf("drop the schema pgland: %w", err)
 	}
-	return errors.Join(dropLogins(ctx, connection), DropFeedSlots(ctx, connection, FeedSlotPrefix))
+	return errors.Join(dropLogins(ctx, connection), dropSlotsOnAllNodes(ctx, connection))
 }
 
 func checkUnused(ctx context.Context, connection *pgx.Conn) error {
