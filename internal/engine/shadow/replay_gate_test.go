@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"sync"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
@@ -49,4 +52,21 @@ func TestPausedServerHoldsNoReplayGateUnderRemoteApply(t *testing.T) {
 	pause.Lock()
 	defer pause.Unlock()
 	pgtest.Execute(t, replay, `BEGIN; SET lock_timeout = '1s'; LOCK pgland_shadow.gate_1`)
+}
+
+// The sessions of the pool have their own value of the setting.
+func TestRemoteApplyInTheConfigurationFileIsDetected(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1)
+	database := installtest.InstallInto(t, cluster.Primary.Database, ``)
+	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer pool.Close()
+	for _, value := range []string{"remote_write", "remote_apply"} {
+		database.Exec(t, `ALTER SYSTEM SET synchronous_commit = `+value)
+		require.NoError(t, cluster.Primary.Instance.Reload())
+		var isConfigured bool
+		require.NoError(t, pool.QueryRow(t.Context(), `SELECT is_configured FROM pgland_shadow.sample_commits(NULL, 0)`).Scan(&isConfigured))
+		require.Equal(t, value == "remote_apply", isConfigured)
+	}
 }

@@ -102,7 +102,8 @@ BEGIN
   IF current_setting('synchronous_standby_names') = '' THEN
     RETURN;
   END IF;
-  is_configured := EXISTS (SELECT FROM pg_settings WHERE name = 'synchronous_commit' AND reset_val = 'remote_apply')
+  -- The caller's startup parameter hides the server's value in pg_settings.
+  is_configured := EXISTS (SELECT FROM pg_file_settings WHERE lower(name) = 'synchronous_commit' AND lower(setting) = 'remote_apply' AND applied)
     OR EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) setting WHERE lower(setting) = 'synchronous_commit=remote_apply'
                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())));
   segment := pg_walfile_name_offset(end_position - 1);
