@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxNotificationBytes of memory take COMMIT up to about 10 ms to write, during which it cannot be interrupted.
-	maxNotificationBytes = 8 << 20
+	// maxNotificationBytes of memory take COMMIT up to about 8 ms to write, during which it cannot be interrupted.
+	maxNotificationBytes = 4 << 20
 	// Steps that have run for less than minNotificationDuration cannot have queued that much.
 	minNotificationDuration = 3 * time.Millisecond
 )
