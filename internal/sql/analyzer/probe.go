@@ -220,11 +220,12 @@ func (p *prober) probeRows(table *tableDefinition, rows filter.Filter, residual 
 		}
 		result.rowCount++
 	})
-	if failure != "" {
+	switch {
+	case failure != "":
 		return nil, failure
-	} else if hasLargeRow {
+	case hasLargeRow:
 		return nil, fmt.Sprintf("it reads a value of over %d bytes", maxLockedProbeValueBytes)
-	} else if result.rowCount > rowLimit {
+	case result.rowCount > rowLimit:
 		return nil, tooManyRows
 	}
 	result.sourceValues = map[string][]string{}
