@@ -36,3 +36,8 @@ A second unique key that follows busy data, such as a number for each account, i
 ## Test
 
 `generated_keys.txtar` and `deleted_keys_beside_other_writes.txtar` of `TestCases` in internal/engine/overwrite.
+
+## Keys with the current time
+
+The same tester saw that a key with `now()` always passed, although a key on `created_at::date` collides with an earlier row of that day. It also saw `tstzrange(now(), NULL)` refused under an exclusion constraint on an idle table.
+Under such an index, the current time is now no proof of a new key. Instead it counts as equal to the rehearsal's time, so the rehearsed inserts pass. `keys_with_the_current_time.txtar` tests both.

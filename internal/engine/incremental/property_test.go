@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/sql/relational"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
@@ -234,6 +235,29 @@ func runSeeds(t *testing.T, count int, getStatement func(seed int) string) {
 func TestRandomStatementsEqualTheirRepairedForms(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, *seedCount, func(int) string { return "" })
+}
+
+// PostgreSQL materializes a WITH query that has two references. Each such statement must be rejected, or be followed correctly.
+func TestRandomStatementsWithMaterializedQueries(t *testing.T) {
+	t.Parallel()
+	connection := connectWithChangeLog(t, propertySchema)
+	pgtest.Execute(t, connection, "CREATE TEMPORARY TABLE scratch (id int, a int, b int)")
+	statementCount := 0
+	for seed := range *seedCount {
+		random := newGenerator(seed)
+		inlined := random.drawStatement()
+		sql := strings.ReplaceAll(inlined, "NOT MATERIALIZED ", "")
+		if sql == inlined {
+			continue
+		}
+		statementCount++
+		t.Run("seed="+strconv.Itoa(seed), func(t *testing.T) {
+			if _, err := relational.Analyze(t.Context(), connection, sql); !relational.NeedsMaterialization(err) {
+				followStatement(t, connection, random, sql)
+			}
+		})
+	}
+	require.Positive(t, statementCount)
 }
 
 func TestListedStatementsEqualTheirRepairedForms(t *testing.T) {

@@ -39,9 +39,9 @@ func (r *Recorder) recordAssignedKey(root *table, leaf *catalog.Table, key inser
 	case slices.ContainsFunc(values, func(cell value) bool { return cell.isNull }) || !key.mayCoverRow(root, row):
 	case r.rule.Baseline == nil:
 		if !key.isWhole && len(record.assignedHashes) < r.rule.Limits.KeyCount {
-			record.assignedHashes = append(record.assignedHashes, assignedHash{hash, key.hashInsertion(hash, row)})
+			record.assignedHashes = append(record.assignedHashes, assignedHash{hash, key.hashInsertion(hash, row, r.clock)})
 		}
-	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row)) &&
+	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row, r.clock)) &&
 		!record.isReleased(key, hash) && !r.allowsKey(leaf, key):
 		r.comparison.assignedKeys[keyValue{keyID{root.OID, key.format}, hash}] = &violation{
 			table: root, key: root.formatRowKey(row), columns: key.columns, current: values[0], insertion: insertionOfDeletedKey,
@@ -62,7 +62,8 @@ func (r *Recorder) recordUpdateOfInsertedRow(write Write) error {
 	}
 	r.recordAssignedKeys(root, write.Table, change.oldValues, change.newValues, nil)
 	for _, key := range root.insertedKeys {
-		mayEnterIndex := !key.mayCoverRow(root, change.oldValues) || key.hashInsertion(0, change.oldValues) != key.hashInsertion(0, change.newValues)
+		mayEnterIndex := !key.mayCoverRow(root, change.oldValues) ||
+			slices.ContainsFunc(key.conditionIndexes, func(index int) bool { return change.oldValues[index] != change.newValues[index] })
 		if mayEnterIndex {
 			r.recordAssignedKey(root, write.Table, key, change.newValues)
 		}

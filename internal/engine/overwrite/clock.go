@@ -51,6 +51,14 @@ func (c Clock) isStamp(before, after value, kind valueKind) bool {
 	}
 }
 
+// isInValue reports whether cell is the current time, or has now() in its text, as a range can.
+func (c Clock) isInValue(cell value, kind valueKind) bool {
+	hasStart := func(offset time.Duration) bool {
+		return strings.Contains(cell.text, c.StartedAt.UTC().Add(offset).Format(time.DateTime+".999999"))
+	}
+	return kind != kindDate && c.isStamp(value{isNull: true}, cell, kind) || hasStart(0) || hasStart(c.ZoneOffset)
+}
+
 func (c Clock) isStampInZone(before, after value, layout string, offset time.Duration) bool {
 	earliest := c.StartedAt.Add(offset - clockTolerance)
 	latest := c.Now.Add(offset + clockTolerance)

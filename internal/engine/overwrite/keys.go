@@ -98,6 +98,8 @@ type insertedKey struct {
 	// isWhole is true if no two rows have equal values, and isExact if rows can collide only if their hashes are equal.
 	isWhole bool
 	isExact bool
+	// hasCustomEquality is that of its index. A row can then collide although its time is new, as under a key on the day.
+	hasCustomEquality bool
 	// hasDefault is true if its only column has a default, so that its value does not identify a row across executions.
 	hasDefault bool
 	// indexedRows has exactly the rows that the key covers. It is nil if those are not known.
@@ -149,7 +151,17 @@ func (k *insertedKey) mayCoverRow(root *table, row []value) bool {
 }
 
 // hashInsertion returns the entry of [KeyBaseline.InsertedHashes] for row, whose values of k have this hash. It differs for a row outside a partial index.
-func (k *insertedKey) hashInsertion(hash uint64, row []value) uint64 {
+// Under a custom equality, it is the same for the current time of any execution.
+func (k *insertedKey) hashInsertion(hash uint64, row []value, clock Clock) uint64 {
+	if k.hasCustomEquality {
+		values := k.selectValues(row)
+		for position, cell := range values {
+			if clock.isInValue(cell, k.columns[position].kind) {
+				values[position].text = "now"
+			}
+		}
+		hash, _ = k.hashValues(values)
+	}
 	for _, index := range k.conditionIndexes {
 		hash = xxhash.Sum64(appendField(binary.BigEndian.AppendUint64(nil, hash), string(newDigest(row[index], kindOther))))
 	}
@@ -174,6 +186,7 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 	}
 	addKey := func(names []string, isWhole, isExact bool) {
 		key := r.newInsertedKey(root, names, isWhole, isExact)
+		key.hasCustomEquality = !isExact
 		if rows, isKnown := r.Analysis.Inserts[root.QualifiedName].IndexedRows[FormatColumnList(names)]; isWhole {
 			key.indexedRows = new(filter.All())
 		} else if isKnown {
@@ -367,7 +380,7 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		hash, canCollide := key.hashValues(values)
 		hasRoom := len(record.insertedHashes)+len(record.reinsertedHashes) < r.rule.Limits.KeyCount
 		if canCollide && hasRoom && key.mayCoverRow(root, row) && record.classifyHash(key, hash) {
-			record.addInsertedValue(key.hashInsertion(hash, row), values)
+			record.addInsertedValue(key.hashInsertion(hash, row, r.clock), values)
 		}
 	}
 	return nil
@@ -381,7 +394,7 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 		hash, canCollide := key.hashValues(values)
 		switch {
 		case !canCollide || !key.mayCoverRow(root, row) || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash):
-		case key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row)):
+		case key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row, r.clock)):
 		case key.rehearsed.ExistingHashes.hasHash(hash) && key.lookup != nil:
 			lookupColumns = append(lookupColumns, key.columns...)
 		case key.rehearsed.ExistingHashes.hasHash(hash):
@@ -412,7 +425,7 @@ func (r *Recorder) allowsKey(leaf *catalog.Table, key insertedKey) bool {
 func (r *Recorder) isNewKey(root *table, key insertedKey, values []value) bool {
 	for position, cell := range values {
 		kind := key.columns[position].kind
-		if kind != kindDate && r.clock.isStamp(value{isNull: true}, cell, kind) {
+		if !key.hasCustomEquality && kind != kindDate && r.clock.isStamp(value{isNull: true}, cell, kind) {
 			return true
 		}
 	}

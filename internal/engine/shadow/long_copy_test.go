@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -220,6 +221,16 @@ func TestLongCopyGetsANewTimeWithoutBeingRepeated(t *testing.T) {
 				(SELECT count(*) FROM ledger WHERE kind = 'credit'), (SELECT (payload::jsonb #>> '{}')::timestamptz = executed_at FROM decrypted_effects)) FROM pgland.verdicts`))
 		})
 	}
+}
+
+func TestLongCopyCannotOverwriteAWriteBetweenItsPasses(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.submit(`UPDATE accounts SET status = 'closed' WHERE id % 20 = 0`)
+	request.AuthorResult.HasAllRows = false
+	f.stager.MakeCopiesLong(1000, sync.OnceFunc(func() { f.write(`UPDATE accounts SET status = 'frozen' WHERE id = 20`) }))
+	_, err := f.finish(f.newLanding(request))
+	require.ErrorContains(t, err, "the change would overwrite public.accounts.status")
+	assert.Equal(t, "frozen", f.queryText(`SELECT status FROM accounts WHERE id = 20`))
 }
 
 // The rows are inserted while the index is not ready, so it has no entry for them.

@@ -174,11 +174,12 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 		for _, table := range a.listWrittenTables(current) {
 			names := sliceset.Add(current.columns, a.listReassignedColumns(current, table)...)
 			var replacedNames []string
-			if current.operation == operationDelete {
+			switch {
+			case current.operation == operationDelete:
 				names = table.ListColumnNames()
-			} else if current.isNested {
+			case current.isNested:
 				replacedNames = sliceset.Subtract(current.assignedColumns, current.relativeColumns)
-			} else {
+			default:
 				names = sliceset.Subtract(names, exemptions[statementTable{current.target.site.origins[0].Index, table.RootOID}].Columns)
 				replacedNames = sliceset.Subtract(current.assignedColumns, current.exemptColumns)
 			}
