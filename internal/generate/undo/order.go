@@ -2,8 +2,10 @@ package undo
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/model"
@@ -67,6 +69,8 @@ type valueIndex struct {
 	adders       map[version]*node
 	removers     map[version]*node
 	isIndexed    map[version]bool
+	// similarInserts has the inserts into the parent of a foreign key, by the result of normalizeKey.
+	similarInserts map[*foreignKey]map[string]*node
 }
 
 // findNodes looks for the values that row has in rowColumns among the columns of target.
@@ -91,8 +95,41 @@ func (v *valueIndex) findNodes(target *table, columns []string, row model.Row, r
 	return v.adders[key], v.removers[key]
 }
 
+// findSimilarInsert returns the insert of a row that row can reference through key although their texts differ, or nil.
+// A wrong match only orders two statements.
+func (v *valueIndex) findSimilarInsert(key *foreignKey, row model.Row) *node {
+	if v.similarInserts[key] == nil {
+		v.similarInserts[key] = map[string]*node{}
+		for _, n := range v.nodesByTable[key.parent] {
+			if normalized := normalizeKey(n.original, key.ReferencedColumns); normalized != "" && n.getOperation() == model.OperationInsert {
+				v.similarInserts[key][normalized] = n
+			}
+		}
+	}
+	return v.similarInserts[key][normalizeKey(row, key.Columns)]
+}
+
+// normalizeKey removes letter case, padding, a UTC offset and a fraction's trailing zeros from the columns of row. It returns "" if one is NULL.
+func normalizeKey(row model.Row, columns []string) string {
+	values, hasValues := rowlog.GetValues(row, columns)
+	if !hasValues {
+		return ""
+	}
+	for index, value := range values {
+		value = strings.TrimSuffix(strings.TrimRight(strings.ToLower(value), " "), "+00")
+		if strings.Contains(value, ".") {
+			value = strings.TrimSuffix(strings.TrimRight(value, "0"), ".")
+		}
+		values[index] = value
+	}
+	return fmt.Sprintf("%q", values)
+}
+
 func indexChanges(changes []*change) (nodes []*node, index valueIndex) {
-	index = valueIndex{nodesByTable: map[*table][]*node{}, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{}}
+	index = valueIndex{
+		nodesByTable: map[*table][]*node{}, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{},
+		similarInserts: map[*foreignKey]map[string]*node{},
+	}
 	for _, change := range changes {
 		n := &node{change: change}
 		nodes = append(nodes, n)
@@ -111,6 +148,9 @@ func buildGraph(changes []*change) []*node {
 			}
 			parentAdder, _ := index.findNodes(key.parent, key.ReferencedColumns, n.original, key.Columns)
 			_, parentRemover := index.findNodes(key.parent, key.ReferencedColumns, n.landed, key.Columns)
+			if parentAdder == nil && n.original != nil {
+				parentAdder = index.findSimilarInsert(key, n.original)
+			}
 			addEdge(parentAdder, n)
 			if parentRemover != parentAdder {
 				addEdge(n, parentRemover)
