@@ -103,8 +103,9 @@ type write struct {
 	isLate bool
 }
 
+// runWrite plans the triggers' statements as a new session would. A cached plan keeps the columns of NEW.* after ADD COLUMN.
 func runWrite(ctx context.Context, connection *pgx.Conn, kind, id int) (write, error) {
-	_, err := connection.Exec(ctx, strings.ReplaceAll(writeKinds[kind], "$id", strconv.Itoa(id)))
+	_, err := connection.Exec(ctx, "DISCARD PLANS;"+strings.ReplaceAll(writeKinds[kind], "$id", strconv.Itoa(id)))
 	result := write{kind: kind, id: id, code: sqlstate.GetCode(err)}
 	if result.code != "" {
 		err = nil
