@@ -35,6 +35,7 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 		b.job.restoreTableNames(refusal)
 		// A table's constraint is violated only by a row that the step writes.
 		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
+		mayBeEager = mayBeEager || (slices.Contains(b.job.reorderedSteps, step.Step) && pgerrcode.IsDataException(refusal.SQLState))
 		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager || b.job.mayFailByTime(failure)) {
 			declination := newDeclination("that fails: %s", refusal.Message)
 			declination.SQLState = refusal.SQLState

@@ -34,6 +34,10 @@ func TestDiscardedValueIsEvaluated(t *testing.T) {
 			f := startScenario(t, scenario{schema: disputesSQL})
 			current := f.stage(f.submit(`DO $$BEGIN ` + statement + incrementSQL + ` END$$`))
 			f.write(`INSERT INTO disputes VALUES (1)`)
+			if name == "join" {
+				f.requireDeclinationForError(current)
+				return
+			}
 			f.requireSQLError(current)
 		})
 	}

@@ -40,6 +40,9 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		if syntax.Contains(node, isConditionalSubquery) || syntax.Contains(node, isComputedExtremum) {
 			p.eagerSteps = addDistinct(p.eagerSteps, p.step)
 		}
+		if len(texts) > 1 || countNodes[*pg.RangeVar](node) > 1 || syntax.Contains(node, groupsRows) {
+			p.reorderedSteps = addDistinct(p.reorderedSteps, p.step)
+		}
 		analyzed.hasSortedInput = analyzed.hasSortedInput || hasSortedInput(node)
 		syntax.Walk(node, func(part any) bool {
 			switch part := part.(type) {
@@ -92,6 +95,13 @@ func isComputedExtremum(node any) bool {
 	call, _ := node.(*pg.FuncCall)
 	_, name := syntax.SplitName(call.GetFuncname())
 	return (name == "min" || name == "max") && slices.ContainsFunc(call.Args, func(argument *pg.Node) bool { return argument.GetColumnRef() == nil })
+}
+
+// groupsRows is true for a query or a window that has groups of rows with equal values.
+func groupsRows(node any) bool {
+	query, _ := node.(*pg.SelectStmt)
+	window, _ := node.(*pg.WindowDef)
+	return len(query.GetGroupClause())+len(query.GetDistinctClause())+len(window.GetPartitionClause()) > 0
 }
 
 // orderInspector examines a statement that reads a temporary table whose rows have an order.

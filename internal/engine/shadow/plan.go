@@ -39,6 +39,8 @@ type plan struct {
 	settings map[string]string
 	// eagerSteps have a subquery or an expression that staging can evaluate for more rows than PostgreSQL does.
 	eagerSteps []execution.Step
+	// reorderedSteps join or group rows, so a repair can evaluate a key's expression for a row that a condition excludes.
+	reorderedSteps []execution.Step
 	// rowTypeDefinitions create the temporary tables whose row types the data of COPY has.
 	rowTypeDefinitions []string
 	// mirrorRestriction, if set, is why no write can be mirrored.

@@ -1,6 +1,7 @@
 package shadow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,6 +69,25 @@ func TestRouteCastsNoValueOfARowThatTheStatementExcludes(t *testing.T) {
 		staged: `INSERT INTO users VALUES (201, 'new'); UPDATE users SET name = 'renamed' WHERE id = 7`,
 	}
 	startScenario(t, s).requireResultOfPlainSQL(s, false)
+}
+
+const polymorphicSQL = `CREATE TABLE kinds (id int PRIMARY KEY, name text); INSERT INTO kinds VALUES (0, 'user'), (1, 'file');
+	CREATE TABLE comments (id int PRIMARY KEY, kind_id int, target_id text, score int);
+	INSERT INTO comments SELECT i, (i > 600)::int, CASE WHEN i > 600 THEN md5(i::text) ELSE (1 + i / 2)::text END, i % 5 FROM generate_series(1, 900) i;
+	CREATE TABLE totals (user_id bigint PRIMARY KEY, max_score int);`
+
+const userTotalsSQL = `INSERT INTO totals SELECT %s, max(score) FROM comments WHERE kind_id IN (SELECT id FROM kinds WHERE name = 'user') GROUP BY 1`
+
+func TestRepairCastsNoGroupKeyOfARowThatTheStatementExcludes(t *testing.T) {
+	s := scenario{schema: polymorphicSQL, change: fmt.Sprintf(userTotalsSQL, `target_id::bigint`), staged: `UPDATE comments SET score = 9 WHERE id = 5`}
+	startScenario(t, s).requireResultOfPlainSQL(s, false)
+}
+
+func TestErrorInTheGroupKeyOfAnExcludedRowIsNotTheProposals(t *testing.T) {
+	f := startScenario(t, scenario{schema: polymorphicSQL})
+	current := f.stage(f.submit(fmt.Sprintf(userTotalsSQL, `id + 0 / (kind_id - 1)`)))
+	f.write(`UPDATE comments SET score = 9 WHERE id = 5`)
+	f.requireDeclinationForError(current)
 }
 
 // This is expected to fail: no route leads from the customer's row to the affected keys.

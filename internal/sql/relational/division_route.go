@@ -187,7 +187,7 @@ func (r Route) FormatKeys(now time.Time, changes, anchorRows string) string {
 }
 
 // guardTextCast returns e, unless that casts a text column to an integer or a UUID. The result is then NULL for a text
-// that the cast rejects. Such a row matches nothing, and a filter that the route omits can have excluded it.
+// that the cast rejects. Such a row has no key, and a filter that is omitted or evaluated later can exclude it.
 func (e expression) guardTextCast() expression {
 	columns := listParts[*column](e)
 	if len(columns) != 1 || len(e) != 1+len(listParts[string](e)) || !slices.Contains([]string{"pg_catalog.text", `pg_catalog."varchar"`}, columns[0].dataType.Name) {

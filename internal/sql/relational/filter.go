@@ -79,6 +79,10 @@ func (f *filter) restrict(state *State, restrictions []restriction) selection {
 	if isApplicable {
 		return rows
 	}
+	if f.predicate.value.readsTables() {
+		// PostgreSQL evaluates such a condition after the restrictions.
+		restrictions = guardTextCasts(restrictions)
+	}
 	rows = f.child.restrict(state, restrictions)
 	if len(restrictions) == 0 {
 		return rows.addPredicates(state, nil, []predicate{f.predicate})

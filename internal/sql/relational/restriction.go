@@ -211,3 +211,14 @@ func restrictToKeyQuery(state *State, source operator, columns []*column, query 
 		source.restrict(state, []restriction{withNulls}).addConditions("EXISTS (" + withNulls.query + ")"),
 	}
 }
+
+// guardTextCasts returns restrictions with [expression.guardTextCast] applied to each term.
+func guardTextCasts(restrictions []restriction) []restriction {
+	return mapSlice(restrictions, func(guarded restriction) restriction {
+		guarded.terms = mapSlice(guarded.terms, func(compared term) term {
+			compared.value = compared.value.guardTextCast()
+			return compared
+		})
+		return guarded
+	})
+}
