@@ -68,3 +68,13 @@ func TestClockIsNotReadBeforeTheEndOfAHold(t *testing.T) {
 	f.requireLanded(f.newLanding(request))
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM items WHERE elapsed < '0'`))
 }
+
+// This is expected to fail: every staged row has one now(), which was chosen before the customer's insert.
+func TestModificationTimeFollowsTheCreationOfItsRow(t *testing.T) {
+	f := newFixture(t, `ALTER TABLE accounts ADD created_at timestamptz`)
+	current := f.stage(f.submit(addPoint))
+	f.write(`INSERT INTO accounts (id, customer_id, balance, created_at) VALUES (0, 1, 1, now())`)
+	f.requireLanded(current)
+	require.Equal(t, "true", f.queryText(`SELECT updated_at < created_at FROM accounts WHERE id = 0`))
+	t.Skip("expected failure: updated_at precedes created_at")
+}
