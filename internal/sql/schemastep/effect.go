@@ -183,15 +183,17 @@ func (p *planner) classifyCommands(commands []*pg.AlterTableCmd) (result effect)
 		}
 		return objects[index], p.isExisting(objects[index])
 	}
+	// A drop that IF EXISTS has skipped must not move behind the step that adds a constraint with that name.
+	isSkippedDrop := func(command *pg.AlterTableCmd) bool {
+		current, _ := find(p.Before, command.Name, false)
+		earlier, _ := find(p.GroupStart, command.Name, false)
+		return command.Subtype == pg.AlterTableType_AT_DropConstraint && current.Kind == "" && earlier.Kind == ""
+	}
 	result.altersExistingTable = p.isExistingTable(p.TableOID)
-	for _, command := range commands {
+	for _, command := range slices.DeleteFunc(slices.Clone(commands), isSkippedDrop) {
 		switch command.Subtype {
 		case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull:
 			object, isExisting := find(p.Before, command.Name, command.Subtype == pg.AlterTableType_AT_DropNotNull)
-			// IF EXISTS has skipped it. It must not move behind the step that adds a constraint with that name.
-			if earlier, _ := find(p.GroupStart, command.Name, false); command.MissingOk && object.Kind == "" && earlier.Kind == "" {
-				continue
-			}
 			result.kind = max(result.kind, effectAdjustment)
 			if isExisting && (object.isRule() || object.Kind == kindNotNull) {
 				result.kind = max(result.kind, effectRemoval)

@@ -86,7 +86,7 @@ func (r *caseRun) submitUntilFinal(ctx context.Context) (outcome string, err err
 			r.logf("rehearsal %d: %s", submissionCount, proposal.Verdict.Refusal.Message)
 			return outcomeRejected, r.waitForCleanup(ctx)
 		case proposal.State != model.StateRehearsed:
-			return "", fmt.Errorf("rehearsal %d was refused: %+v", submissionCount, proposal.Verdict.Refusal)
+			return "", fmt.Errorf("rehearsal %d was refused: %w", submissionCount, proposal.Verdict.Refusal)
 		}
 		current := r.disturbance
 		if submissionCount > 1 {
@@ -102,7 +102,7 @@ func (r *caseRun) submitUntilFinal(ctx context.Context) (outcome string, err err
 		case proposal.State == model.StateLanded:
 			return selectLandedOutcome(submissionCount), r.compareLanded(ctx, expected)
 		case current == disturbanceNone:
-			return "", fmt.Errorf("submission %d was refused without a disturbance: %+v", submissionCount, proposal.Verdict.Refusal)
+			return "", fmt.Errorf("submission %d was refused without a disturbance: %w", submissionCount, proposal.Verdict.Refusal)
 		case !r.isRepeatable && r.changingSubmissionCount > 0:
 			return outcomeStopped, r.waitForCleanup(ctx)
 		}
@@ -136,10 +136,12 @@ func (r *caseRun) addWrite(ctx context.Context, isLate bool) error {
 
 // landProposal returns the proposal with its verdict, and verifies invariants 3 and 4 if that is a refusal.
 func (r *caseRun) landProposal(ctx context.Context, id string, current disturbance, expected *expectation) (proposal *model.Proposal, err error) {
-	if current == disturbanceOtherDDL {
+	switch current {
+	case disturbanceOtherDDL:
 		err = r.subject.execute(ctx, r.otherDDL)
-	} else if current == disturbanceViolation {
+	case disturbanceViolation:
 		err = r.subject.execute(ctx, fmt.Sprintf(`UPDATE wallets SET balance = %d WHERE id = %d`, violatingBalance, violatingID))
+	default:
 	}
 	var initialDump string
 	if err == nil && current != disturbanceNone {
