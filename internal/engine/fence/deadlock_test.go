@@ -39,7 +39,6 @@ func TestWatchdogDoesNotPollALargeLockTable(t *testing.T) {
 	t.Parallel()
 	node := pgtest.NewCluster(t, 0, postgres.Settings{"max_locks_per_transaction": "1024"}).Primary
 	f := newFixtureOn(t, installtest.InstallInto(t, node.Database, schemaSQL))
-	f.runner.Limits.FenceTimeout = time.Second
 	pgtest.Execute(t, f.Connect(t), `SELECT count(pg_advisory_lock(key)) FROM generate_series(1, 30000) key`)
 	// A poll that reads the lock table now fails the watchdog.
 	for _, function := range []string{"inspect_locks", "find_due_deadlock_check"} {

@@ -74,22 +74,27 @@ func TestFailedAttemptsDoNotExhaustASequence(t *testing.T) {
 			request := f.prepare(test.source, test.slowIndexes...)
 			f.write(`SELECT setval('invoices_number_seq', 1200), pg_advisory_lock(1)`)
 			current := f.lander.NewLanding(request)
-			_, err := current.Attempt(t.Context())
-			for range 2 {
-				if !test.hasRange && assert.ErrorAs(t, err, new(*landing.ContentionError)) {
-					_, err = current.Attempt(t.Context())
-					assert.Contains(t, requireRefusal(t, err, model.ReasonContention).Message, "invoices_number_seq")
-					break
-				}
-				_, err = current.Attempt(t.Context())
+			const positionSQL = `pg_sequence_last_value('invoices_number_seq')`
+			failAttempt := func() {
+				_, err := current.Attempt(t.Context())
 				require.ErrorAs(t, err, new(*landing.ContentionError))
 			}
-			assert.Equal(t, "1400", f.queryText(`pg_sequence_last_value('invoices_number_seq')`))
+			for f.queryText(positionSQL) == "1200" {
+				failAttempt()
+			}
+			if test.hasRange {
+				failAttempt()
+				failAttempt()
+			} else {
+				_, err := current.Attempt(t.Context())
+				assert.Contains(t, requireRefusal(t, err, model.ReasonContention).Message, "invoices_number_seq")
+			}
+			assert.Equal(t, "1400", f.queryText(positionSQL))
 			if test.hasRange {
 				f.write(`SELECT pg_advisory_unlock(1)`)
-				_, err = f.attemptUntilVerdict(current)
+				_, err := f.attemptUntilVerdict(current)
 				require.NoError(t, err)
-				assert.Equal(t, "true", f.queryText(`SELECT count(*) = 200 AND max(number) <= pg_sequence_last_value('invoices_number_seq') FROM invoices`))
+				assert.Equal(t, "true", f.queryText(`SELECT count(*) = 200 AND max(number) <= `+positionSQL+` FROM invoices`))
 			}
 		})
 	}

@@ -63,7 +63,7 @@ func TestProbeUnderRowLocksPrintsNoLargeRow(t *testing.T) {
 				_, err := traced.Attempt(t.Context())
 				return err
 			}
-			require.NoError(t, attemptBeside(`INSERT INTO orders VALUES (0, 2, '0')`))
+			require.NoError(t, attemptBeside(`INSERT INTO orders SELECT min(id) - 1, 2, '0' FROM orders`))
 			assert.Zero(t, largeRowCount.Load())
 			requireContention(t, attemptBeside(`UPDATE orders SET region = 2 WHERE id = 1`), landing.ContentionConflict)
 		})
