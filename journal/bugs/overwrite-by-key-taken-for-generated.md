@@ -37,6 +37,11 @@ A second unique key that follows busy data, such as a number for each account, i
 
 `generated_keys.txtar` and `deleted_keys_beside_other_writes.txtar` of `TestCases` in internal/engine/overwrite.
 
+## Keys without case
+
+An upsert under `lower(email)` or `citext` was refused for every address that the rehearsal had not inserted. The list now also has each key in a folded form, which two colliding texts share in every locale:
+ASCII letters in lower case, without most other characters. A key whose folded form is not listed is new. That form only proves newness, because two names in another script can share it. `keys_without_case.txtar` tests it.
+
 ## Keys with the current time
 
 The same tester saw that a key with `now()` always passed, although a key on `created_at::date` collides with an earlier row of that day. It also saw `tstzrange(now(), NULL)` refused under an exclusion constraint on an idle table.

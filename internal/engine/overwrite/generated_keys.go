@@ -10,7 +10,7 @@ import (
 // mayBeGenerated reports whether a second execution can decide if a landing may insert values of key, whose baseline is key.rehearsed.
 func (r *Recorder) mayBeGenerated(root *table, key insertedKey) bool {
 	values := r.getKeyRecord(root, key).firstInsertedValues
-	isListed := key.rehearsed.IsComplete && key.rehearsed.CoveredRows.IsAll()
+	isListed := key.rehearsed.IsFolded || key.rehearsed.IsComplete && key.rehearsed.CoveredRows.IsAll()
 	isRepeatable := matchesAll(key.listColumnNames(), func(name string) bool {
 		return slices.Contains(r.rule.Analysis.Inserts[root.QualifiedName].RepeatableColumns, name)
 	})

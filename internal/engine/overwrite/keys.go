@@ -31,6 +31,8 @@ type InsertAnalysis struct {
 	// find in any execution. Only a rehearsal needs these fields.
 	IsSearched   bool          `json:"-"`
 	SearchedRows filter.Filter `json:"-"`
+	// LowerCaseKeys has the result of [FormatColumnList] for each key whose only expressions are lower() of a column.
+	LowerCaseKeys []string `json:"-"`
 	// RepeatableColumns lists the columns to which each insert gives the same values in two executions on equal data.
 	RepeatableColumns []string `json:"-"`
 }
@@ -51,6 +53,8 @@ type KeyBaseline struct {
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// IsFolded is true if ExistingHashes also has the result of hashFoldedValues for every row of the table.
+	IsFolded bool `json:"is_folded,omitempty"`
 	// CoveredRows limits IsComplete to the keys that match it, if the landing can search for others.
 	CoveredRows filter.Filter `json:"covered_rows,omitzero"`
 	// Prefix, unless it is empty, is a text such that ExistingHashes identifies every row whose first column begins with it.
@@ -284,6 +288,7 @@ type keyRecord struct {
 	// Only a rehearsal has these. assignedHashes is of the values that it gave to a row without an insert of its own.
 	insertedHashes   []uint64
 	reinsertedHashes []uint64
+	foldedOldHashes  []uint64
 	assignedHashes   []assignedHash
 	// insertedPrefix is the text with which the first column begins in all inserted rows.
 	insertedPrefix      string
@@ -296,6 +301,7 @@ func (k *keyRecord) clone() *keyRecord {
 	copied.oldHashes = maps.Clone(k.oldHashes)
 	copied.insertedHashes = slices.Clip(k.insertedHashes)
 	copied.reinsertedHashes = slices.Clip(k.reinsertedHashes)
+	copied.foldedOldHashes = slices.Clip(k.foldedOldHashes)
 	copied.assignedHashes = slices.Clip(k.assignedHashes)
 	return &copied
 }
@@ -349,6 +355,9 @@ func (r *Recorder) recordOldKeys(root *table, row []value) {
 		} else if canCollide {
 			record.oldHashes[hash] = record.oldHashes[hash] || key.indexedRows != nil && isMatch(*key.indexedRows, root.ListColumnNames, row)
 		}
+		if !key.isExact && r.rule.Baseline == nil && len(record.foldedOldHashes) < r.rule.Limits.KeyCount {
+			record.foldedOldHashes = append(record.foldedOldHashes, key.hashFoldedValues(key.selectValues(row)))
+		}
 		id := keyValue{keyID{root.OID, key.format}, hash}
 		if canCollide && r.comparison.assignedKeys[id] != nil && record.isReleased(key, hash) {
 			delete(r.comparison.assignedKeys, id)
@@ -399,7 +408,9 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 			lookupColumns = append(lookupColumns, key.columns...)
 		case key.rehearsed.ExistingHashes.hasHash(hash):
 			existingColumns = append(existingColumns, key.columns...)
-		case !(key.rehearsed.IsComplete && isMatch(key.rehearsed.CoveredRows, key.listColumnNames, values)) && !r.isNewKey(root, key, values):
+		case key.rehearsed.IsComplete && isMatch(key.rehearsed.CoveredRows, key.listColumnNames, values):
+		case key.rehearsed.IsFolded && !key.rehearsed.ExistingHashes.hasHash(key.hashFoldedValues(values)):
+		case !r.isNewKey(root, key, values):
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
 	}

@@ -62,6 +62,8 @@ type keySearch struct {
 	exactReadRows filter.Filter
 	readRows      filter.Filter
 	keyReads      []filter.Filter
+	// foldsKey is the result of canFoldKey for the current key.
+	foldsKey bool
 }
 
 // countReadRowsSQL returns the number of rows that the transaction has read from the tables $1.
@@ -113,6 +115,7 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 			search.setReadRows(executed, keys)
 		}
 		for _, key := range keys {
+			search.foldsKey = canFoldKey(r.getTable(root), key, inserts)
 			described, isKey, err := search.describeKeyOrLookup(ctx, key, r.getKeyRecord(r.getTable(root), key))
 			if err != nil {
 				return fmt.Errorf("list the keys of %s: %w", root.QualifiedName, err)
@@ -164,6 +167,10 @@ func (s *keySearch) describeKeyOrLookup(ctx context.Context, key insertedKey, re
 func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
 	described := KeyBaseline{Columns: key.listColumnNames(), Format: key.format}
 	hashes, isListed, err := s.listHashes(ctx, key, "true")
+	if isListed && s.foldsKey && len(record.foldedOldHashes) < s.keyLimit {
+		described.IsFolded = true
+		hashes = append(hashes, record.foldedOldHashes...)
+	}
 	switch {
 	case err != nil || isListed || s.readRows.IsAll():
 	case s.readRows.IsNone():
@@ -248,6 +255,9 @@ func (s *keySearch) listHashes(ctx context.Context, key insertedKey, condition s
 		}
 		if hash, canCollide := key.hashValues(values); canCollide {
 			hashes = append(hashes, hash)
+		}
+		if s.foldsKey {
+			hashes = append(hashes, key.hashFoldedValues(values))
 		}
 		return nil
 	})

@@ -70,6 +70,7 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
 	inserts.SearchedRows = filter.Or(searchedRows...)
 	inserts.IsSearched = len(scans) > 0
+	inserts.LowerCaseKeys = a.listLowerCaseKeys(root)
 	inserts.RepeatableColumns = a.listRepeatableColumns(root)
 	return inserts
 }
@@ -115,7 +116,7 @@ func (a *analyzer) listRepeatableColumns(root *catalog.Table) []string {
 				return true
 			}
 			isCopy := value.access != nil && value.access.kind == accessScan && len(a.inserts[value.access.table.RootOID]) == 0 && len(a.getWriteSet(value.access.table).updatesByColumn[value.attribute.Name]) == 0
-			return !isCopy && value.literals == nil && !(hasOneStatementInsert && insert.hasRepeatableSource)
+			return !isCopy && value.literals == nil && (!hasOneStatementInsert || !insert.hasRepeatableSource)
 		})
 	})
 }
@@ -128,6 +129,47 @@ func (a *analyzer) isRepeatableSource(statement *pg.InsertStmt, env environment)
 	})
 }
 
+// listPossibleIndexes returns a superset of the indexes of t that have the columns of key.
+func (t *tableDefinition) listPossibleIndexes(key catalog.ConflictKey) []uniqueIndex {
+	return slices.DeleteFunc(slices.Clone(t.UniqueIndexes), func(index uniqueIndex) bool {
+		if index.Expressions != "" {
+			return !sliceset.ContainsAll(key.Columns, index.Columns) || !sliceset.ContainsAll(slices.Concat(index.Columns, index.ExpressionColumns), key.Columns)
+		}
+		return !sliceset.ContainsAll(key.Columns, index.Columns) || !sliceset.ContainsAll(index.Columns, key.Columns)
+	})
+}
+
+// listLowerCaseKeys returns [overwrite.InsertAnalysis.LowerCaseKeys] of root.
+func (a *analyzer) listLowerCaseKeys(root *catalog.Table) (names []string) {
+	table := a.schema.getTable(root.OID)
+	hasOtherEquality := func(index uniqueIndex) bool {
+		expressions := syntax.ParseExpression("ROW(" + index.Expressions + ")").GetRowExpr()
+		return index.HasCustomEquality || expressions == nil || slices.ContainsFunc(expressions.Args, func(expression *pg.Node) bool { return !a.isLowerCaseColumn(expression) })
+	}
+	for _, key := range root.ConflictKeys {
+		if table == nil || !key.HasCustomEquality {
+			continue
+		}
+		if indexes := table.listPossibleIndexes(key); len(indexes) > 0 && !slices.ContainsFunc(indexes, hasOtherEquality) {
+			names = append(names, overwrite.FormatColumnList(key.Columns))
+		}
+	}
+	return names
+}
+
+// isLowerCaseColumn reports whether expression is the built-in lower() of a column, or of its cast to text.
+func (a *analyzer) isLowerCaseColumn(expression *pg.Node) bool {
+	call := expression.GetFuncCall()
+	if _, name := syntax.SplitName(call.GetFuncname()); name != "lower" || len(call.Args) != 1 || !a.isBuiltinCall(call) {
+		return false
+	}
+	argument := call.Args[0]
+	if _, typeName := syntax.SplitName(argument.GetTypeCast().GetTypeName().GetNames()); typeName == "text" {
+		argument = argument.GetTypeCast().Arg
+	}
+	return argument.GetColumnRef() != nil
+}
+
 // describePartialKeys returns [overwrite.InsertAnalysis.IndexedRows] and [overwrite.InsertAnalysis.ConditionColumns] of root.
 func (a *analyzer) describePartialKeys(root *catalog.Table) (indexedRows map[string]filter.Filter, conditionColumns map[string][]string) {
 	table := a.schema.getTable(root.OID)
@@ -138,11 +180,9 @@ func (a *analyzer) describePartialKeys(root *catalog.Table) (indexedRows map[str
 			continue
 		}
 		var predicates, columns []string
-		for _, index := range table.UniqueIndexes {
-			if sliceset.ContainsAll(key.Columns, index.Columns) && (index.HasExpressions || sliceset.ContainsAll(index.Columns, key.Columns)) {
-				predicates = sliceset.Add(predicates, index.Predicate)
-				columns = sliceset.Add(columns, index.ExpressionColumns...)
-			}
+		for _, index := range table.listPossibleIndexes(key) {
+			predicates = sliceset.Add(predicates, index.Predicate)
+			columns = sliceset.Add(columns, index.ExpressionColumns...)
 		}
 		name := overwrite.FormatColumnList(key.Columns)
 		if len(predicates) == 1 {

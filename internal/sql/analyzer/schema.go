@@ -198,8 +198,9 @@ type uniqueIndex struct {
 	ExpressionColumns []string `json:"expression_columns"`
 	HasCustomEquality bool     `json:"has_custom_equality"`
 	IsDeferrable      bool     `json:"is_deferrable"`
-	HasExpressions    bool     `json:"has_expressions"`
-	Predicate         string   `json:"predicate"`
+	// Expressions is a list with commas, or empty.
+	Expressions string `json:"expressions"`
+	Predicate   string `json:"predicate"`
 }
 
 type functionDefinition struct {

@@ -60,7 +60,7 @@ SELECT json_build_object(
           AND (refobjsubid > 0 OR strpos(concat(i.indexprs, i.indpred), ':varattno 0 ') > 0) ORDER BY 1),
       'is_deferrable', NOT i.indimmediate,
       'predicate', pg_get_expr(i.indpred, i.indrelid),
-      'has_expressions', i.indexprs IS NOT NULL,
+      'expressions', pg_get_expr(i.indexprs, i.indrelid),
       -- Another collation or operator class can consider different values equal.
       'has_custom_equality', i.indisexclusion OR i.indnullsnotdistinct
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
