@@ -16,7 +16,11 @@ func drawSpecialScenario(random *rand.Rand) scenario {
 	drawn := scenario{emptyColumn: "updated_at"}
 	column := drawCase(random, &drawn)
 	drawn.customerSQL += drawCustomerWrite(random, drawn.table, column) + "; " + drawCustomerWrite(random, drawn.table, column)
-	if drawn.table == "archived_items" {
+	switch drawn.table {
+	case "ranked_items": // The first row gets another id, by which the oracle could not follow it.
+		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "ranked_items WHERE id = 1", "ranked_items WHERE id = 2")
+		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "WHERE id = 1 AND", "WHERE id = 2 AND")
+	case "archived_items":
 		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "WHERE id =", "WHERE tier >= 0 AND id =")
 	}
 	return drawn
