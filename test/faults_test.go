@@ -27,6 +27,7 @@ func runFaults(t *testing.T, usesPatroni bool, kinds ...string) {
 		Kinds: kinds, Failpoints: longFenceFailpoint, MaxFaultDuration: 2 * time.Second, ServerResumeLimit: waitTimeout, FailoverLimit: waitTimeout,
 		Traffic: faults.TrafficOptions{
 			Seed: seed, WriteRate: writeRate, AuthorCount: 1,
+			LandsParts: slices.Contains(kinds, "kill_server_during_freeze"),
 			// On two cores they triple a run's time. shadow_test.go has their faults of the database.
 			SkipsLargeProbes: !slices.Contains(kinds, "pause_server"),
 			Checker: checker.Config{
@@ -55,6 +56,10 @@ func TestServiceFaults(t *testing.T) {
 
 func TestDatabaseFaults(t *testing.T) {
 	runFaults(t, false, "failover_after_kill", "old_primary_running", "lost_quorum", "lost_slot", "old_disk_standby", "empty_disk_standby")
+}
+
+func TestSeriesAndMigrationsUnderFaults(t *testing.T) {
+	runFaults(t, false, "kill_server_during_freeze", "kill_server", "lost_slot", "failover_after_kill", "kill_at_landing_after_commit")
 }
 
 func TestDiskFaults(t *testing.T) {

@@ -68,6 +68,7 @@ func newFaultsCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	addTrafficFlags(command, &options.Traffic)
+	flags.BoolVar(&options.Traffic.LandsParts, "parts", true, "also land series and migrations")
 	flags.StringVar(&cluster.Executable, "pgland", "bin/pgland-failpoints", "pgland program built with -tags failpoints")
 	flags.StringVar(&directory, "dir", "", "where to create the cluster's directory (default: the temporary directory)")
 	flags.BoolVar(&cluster.Patroni, "patroni", false, "let Patroni and etcd manage the database nodes")

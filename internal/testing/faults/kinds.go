@@ -49,13 +49,14 @@ func ListKinds() []string { return slices.Sorted(maps.Keys(kinds)) }
 
 func buildKinds() map[string]kind {
 	all := map[string]kind{
-		"old_primary_running": {inject: keepOldPrimaryRunning, affectsCustomers: true},
-		"lost_quorum":         {inject: loseQuorum, affectsCustomers: true},
-		"lost_slot":           {inject: dropSlots},
-		"clock_skew":          {inject: shiftStoredTimes},
-		"kill_receiver":       {inject: newFault((*suite).getReceiver, killProcess)},
-		"kill_node_agent":     {inject: newFault((*suite).findPrimaryAgent, killProcess), needsNodeAgents: true},
-		"pause_node_agent":    {inject: newFault((*suite).findPrimaryAgent, pauseProcess), needsNodeAgents: true},
+		"old_primary_running":       {inject: keepOldPrimaryRunning, affectsCustomers: true},
+		"lost_quorum":               {inject: loseQuorum, affectsCustomers: true},
+		"lost_slot":                 {inject: dropSlots},
+		"kill_server_during_freeze": {inject: killServerDuringFreeze},
+		"clock_skew":                {inject: shiftStoredTimes},
+		"kill_receiver":             {inject: newFault((*suite).getReceiver, killProcess)},
+		"kill_node_agent":           {inject: newFault((*suite).findPrimaryAgent, killProcess), needsNodeAgents: true},
+		"pause_node_agent":          {inject: newFault((*suite).findPrimaryAgent, pauseProcess), needsNodeAgents: true},
 
 		"empty_disk_standby":     {inject: newFault((*suite).drawStandby, wipeDisk), affectsCustomers: true},
 		"old_disk_standby":       {inject: newFault((*suite).drawStandby, restoreOldDisk), affectsCustomers: true},

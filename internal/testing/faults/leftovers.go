@@ -27,7 +27,8 @@ const leftoversSQL = `
 	LATERAL (SELECT array_agg(action ORDER BY id) AS actions FROM pgland.audit_events
 	         WHERE proposal_id = proposal.id AND action IN ('submitted', 'landed', 'refused')) events
 	-- A probe stays rehearsed if the run ends before it requests its landing.
-	WHERE actions IS DISTINCT FROM array_remove(ARRAY['submitted', state], 'rehearsed')
+	-- Nobody submits a part.
+	WHERE actions IS DISTINCT FROM array_remove(CASE WHEN series_id IS NULL THEN ARRAY['submitted', state] ELSE ARRAY[state] END, 'rehearsed')
 	UNION ALL
 	SELECT 'the shadow job ' || id || ' remains' FROM pgland_shadow.jobs
 	UNION ALL

@@ -56,6 +56,33 @@ func newLeaderLoss(act action) func(context.Context, *suite) error {
 	}
 }
 
+// killServerDuringFreeze requires that no landing commits during a freeze, also under a new leader.
+func killServerDuringFreeze(ctx context.Context, s *suite) error {
+	const (
+		reason = "fault suite"
+		// The verdict of a whole series has no transaction ID, and writes nothing.
+		countLandingsSQL = `SELECT count(transaction_id) FROM pgland.verdicts`
+	)
+	leader, err := s.findLeader(ctx)
+	if err != nil {
+		return err
+	}
+	state, err := s.traffic.api.Freeze(ctx, reason)
+	if err != nil {
+		return err
+	}
+	var initialCount, finalCount int
+	err = errors.Join(s.traffic.queryValue(ctx, countLandingsSQL, &initialCount), killProcess(ctx, s, leader), waitUntil(ctx, func() bool {
+		successor, err := s.findLeader(ctx)
+		return err == nil && successor != leader
+	}), s.keepFault(ctx), s.traffic.queryValue(ctx, countLandingsSQL, &finalCount))
+	if err == nil && finalCount != initialCount {
+		s.problems = append(s.problems, fmt.Sprintf("%d landings committed during the freeze %s", finalCount-initialCount, state.Freeze.ID))
+	}
+	_, unfreezeError := s.traffic.api.Unfreeze(ctx, state.Freeze.ID, reason)
+	return errors.Join(err, unfreezeError)
+}
+
 // newFailpointFault leaves one server running until it reaches the failpoint, and
 // then starts the others. A stopped server wakes up after they have taken over.
 func newFailpointFault(name, signal string) func(context.Context, *suite) error {

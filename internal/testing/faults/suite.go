@@ -128,6 +128,9 @@ func PrepareDatabase(ctx context.Context, cluster *devcluster.Cluster, dataset w
 	if _, err := workload.CreateDataset(ctx, cluster.GetAppURL(), dataset); err != nil {
 		return err
 	}
+	if err := createCards(ctx, cluster.GetAppURL()); err != nil {
+		return err
+	}
 	if err := checker.CreateProbeTables(ctx, cluster.GetDatabaseURL()); err != nil {
 		return err
 	}

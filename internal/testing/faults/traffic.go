@@ -75,6 +75,8 @@ type TrafficOptions struct {
 	SkipsProposals bool
 	// SkipsLargeProbes leaves out the bulk changes that take the shadow strategy.
 	SkipsLargeProbes bool
+	// LandsParts adds series and migrations. The database needs the tables of PrepareDatabase.
+	LandsParts bool
 	// HasDatabaseFaults excuses the customers' errors that such faults cause.
 	HasDatabaseFaults bool
 	// MeasuresResumptions lands five more proposals a second, to hold another tool's
@@ -137,6 +139,8 @@ type Traffic struct {
 	stopAuthors, cancel context.CancelFunc
 	authors             sync.WaitGroup
 	availability        availabilityLog
+	// landedMigrationNumbers belongs to runParts until the authors have ended.
+	landedMigrationNumbers []int
 
 	mutex     sync.Mutex
 	generator *workload.Generator
@@ -206,6 +210,9 @@ func StartTraffic(ctx context.Context, options TrafficOptions) (_ *Traffic, err 
 			_, _ = t.runProposal(ctx, fmt.Sprintf(driftingSourceFormat, layout.GetLiveAccountID(0), layout.GetLiveAccountID(1), layout.GetLiveAccountID(2)), 0)
 		}
 	})
+	if options.LandsParts {
+		t.authors.Go(func() { t.runParts(ctx, authorsCtx) })
+	}
 	if options.MeasuresResumptions {
 		if err := t.watchAvailability(ctx, authorsCtx); err != nil {
 			return nil, errors.Join(err, t.Close())
@@ -344,7 +351,7 @@ func (t *Traffic) Finish(ctx context.Context) (*TrafficResult, error) {
 		return nil, err
 	}
 	t.result.Resumptions = t.availability.listResumptions()
-	t.result.Problems = slices.Concat(t.result.Problems, checkResumptions(t.result.Resumptions), t.listLeftovers(ctx))
+	t.result.Problems = slices.Concat(t.result.Problems, checkResumptions(t.result.Resumptions), t.listLeftovers(ctx), t.verifyMigrations(ctx))
 	for _, address := range t.result.Report.UncheckedNodes {
 		t.result.Problems = append(t.result.Problems, "the node "+address+" did not follow the primary at the end")
 	}
