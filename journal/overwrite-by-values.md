@@ -100,3 +100,16 @@ It ran once for each version, and applied only the overwrite rule. The benchmark
 | df393639, which protects cleared values, business times and deleted keys | 293 | 9 |
 
 The further two are `backfill_running_balance_of_one_account` and `number_invoices_per_customer`.
+
+## The corpus after searches became keys
+
+The same method, with `pgbench --random-seed=1`, ran once for each version. The machine was busy, so the times are not reported.
+
+| Version | Passed | Refused | Baselines of all 302 |
+| --- | ---: | ---: | ---: |
+| d9f49e7e | 293 | 9 | 77 MB |
+| With keys from searches, longer lists, the second execution and the allowlist for amounts | 293 | 9 | 98 MB |
+
+The same nine were refused. The baselines of 16 proposals grew by more than 20 kB, the most by 4.8 MB. The corpus's customers rarely delete a row that a proposal inserts, so this shows the false refusals only.
+The first version also took the query of a deferred trigger for a search, and listed 200,000 ledger rows for a single transfer. A trigger that runs after the insert no longer counts.
+The later changes for keys with the current time and for `lower()` were not part of this run.
