@@ -41,6 +41,9 @@ write_file lib/sysusers.d/pgland.conf <packaging/systemd/sysusers.conf
 print_third_party_notices | write_file share/doc/pgland/THIRD_PARTY_NOTICES
 cp -r --no-preserve=mode docs/. examples "$tree/share/doc/pgland"
 rm "$tree/share/doc/pgland/embed.go"
+# The archive has the examples inside the manual, and neither the journal nor the tests.
+find "$tree/share/doc/pgland" -name '*.md' -exec sed -E -i -e 's,\]\(\.\./((\.\./)*examples/),](\1,g' \
+	-e 's,\[([^]]*)\]\((\.\./)+((journal|test)/[^)#]*)[^)]*\),\1 (`\3` in the source),g' {} +
 
 # A source tree without Git metadata has the version "(devel)".
 version=$(go version -m "$pgland" | awk '$1 == "mod" { print $3 }')
