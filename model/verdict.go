@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -58,6 +59,19 @@ type CodeError struct {
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Reason, r.Message) }
+
+// FormatQuotableMessage returns Message for use in another text. The store cannot examine
+// that text, so this omits each part of a CodeError that can have a value.
+func (r *Refusal) FormatQuotableMessage() string {
+	subject, _, isFailure := strings.Cut(r.Message, " failed: ")
+	switch {
+	case r.CodeError == nil || !isFailure || strings.HasPrefix(r.SQLState, "PL"): // Those are pgland's own errors.
+		return r.Message
+	case !r.CodeError.IsRaised && strings.HasPrefix(r.SQLState, "23"): // The message for a violated constraint has only names.
+		return subject + " failed: " + r.CodeError.Message
+	}
+	return subject + " failed inside a function, with SQLSTATE " + r.SQLState
+}
 
 // Verdict is the final outcome of a proposal. It is reported only after it is
 // durable on a majority of the database nodes.

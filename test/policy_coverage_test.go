@@ -35,26 +35,29 @@ func TestRequirementCoversAMigrationThatAffectsItsTableIndirectly(t *testing.T) 
 		CREATE FUNCTION get_default() RETURNS int RETURN 1;
 		CREATE FUNCTION compute_fees() RETURNS int RETURN 1;
 		CREATE TABLE ledger (id int PRIMARY KEY, side required_side, labels tagged, shading shades, fee int DEFAULT get_default());
+		CREATE FUNCTION get_bucket_count() RETURNS int IMMUTABLE RETURN 4;
+		CREATE FUNCTION get_bucket(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id % public.get_bucket_count()'; CREATE INDEX ON ledger (get_bucket(id));
 		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.fee := COMPUTE_FEE(NEW.id); RETURN NEW; END $$;
 		CREATE TRIGGER set_fee BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION set_fee();
 		CREATE TABLE notes (id int PRIMARY KEY, ledger_id int CONSTRAINT note_entry REFERENCES ledger, mood mood, rank int DEFAULT compute_fees()); COMMIT`)
 	h.setPolicy(false, approval.RuleSet{Requirements: []approval.Requirement{{Name: "ledger", Tables: []string{"ledger"}}}})
 	for source, isCovered := range map[string]bool{
-		`CREATE OR REPLACE FUNCTION compute_fee(amount bigint) RETURNS int RETURN 0`: true,
-		`CREATE FUNCTION compute_fee(amount int) RETURNS int RETURN 0`:               true,
-		`CREATE OR REPLACE FUNCTION "Get Rate"() RETURNS int RETURN 0`:               true,
-		`CREATE OR REPLACE FUNCTION get_minimum() RETURNS int RETURN 0`:              true,
-		`CREATE OR REPLACE FUNCTION get_default() RETURNS int RETURN 0`:              true,
-		`CREATE OR REPLACE VIEW minimums AS SELECT 0 AS value`:                       true,
-		`ALTER TYPE side RENAME VALUE 'debit' TO 'credit'`:                           true,
-		`ALTER TYPE tag RENAME VALUE 'a' TO 'z'`:                                     true,
-		`ALTER TYPE shade RENAME VALUE 'c' TO 'z'`:                                   true,
-		`CREATE TABLE disputes (id int PRIMARY KEY REFERENCES ledger)`:               true,
-		`ALTER TABLE notes DROP CONSTRAINT note_entry`:                               true,
-		`CREATE OR REPLACE FUNCTION compute_fees() RETURNS int RETURN 0`:             false,
-		`CREATE FUNCTION get_other() RETURNS int RETURN 0`:                           false,
-		`ALTER TYPE mood RENAME VALUE 'b' TO 'z'`:                                    false,
-		`ALTER TABLE notes ADD body text`:                                            false,
+		`CREATE OR REPLACE FUNCTION compute_fee(amount bigint) RETURNS int RETURN 0`:   true,
+		`CREATE FUNCTION compute_fee(amount int) RETURNS int RETURN 0`:                 true,
+		`CREATE OR REPLACE FUNCTION "Get Rate"() RETURNS int RETURN 0`:                 true,
+		`CREATE OR REPLACE FUNCTION get_minimum() RETURNS int RETURN 0`:                true,
+		`CREATE OR REPLACE FUNCTION get_default() RETURNS int RETURN 0`:                true,
+		`CREATE OR REPLACE FUNCTION get_bucket_count() RETURNS int IMMUTABLE RETURN 8`: true,
+		`CREATE OR REPLACE VIEW minimums AS SELECT 0 AS value`:                         true,
+		`ALTER TYPE side RENAME VALUE 'debit' TO 'credit'`:                             true,
+		`ALTER TYPE tag RENAME VALUE 'a' TO 'z'`:                                       true,
+		`ALTER TYPE shade RENAME VALUE 'c' TO 'z'`:                                     true,
+		`CREATE TABLE disputes (id int PRIMARY KEY REFERENCES ledger)`:                 true,
+		`ALTER TABLE notes DROP CONSTRAINT note_entry`:                                 true,
+		`CREATE OR REPLACE FUNCTION compute_fees() RETURNS int RETURN 0`:               false,
+		`CREATE FUNCTION get_other() RETURNS int RETURN 0`:                             false,
+		`ALTER TYPE mood RENAME VALUE 'b' TO 'z'`:                                      false,
+		`ALTER TABLE notes ADD body text`:                                              false,
 	} {
 		proposal := h.rehearseAfter("", "-- pgland:migration\n"+source)
 		require.Equal(t, model.StateRehearsed, proposal.State, "%s: %s", source, encodeJSON(t, proposal.Verdict))
@@ -160,13 +163,18 @@ func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
 		assert.NotContains(t, h.readAllResponses(agent, refused.ID), secretText, source)
 	}
 
-	rehearsed, err := agent.Rehearse(h.ctx, client.Submission{Source: `UPDATE users SET plan = CASE nickname WHEN 'late' THEN 'unique' ELSE plan END WHERE id = 2`}, nil)
-	require.NoError(t, err)
-	h.execute(`UPDATE users SET nickname = 'late' WHERE id = 2`)
-	refused, err := agent.Land(h.ctx, rehearsed.ID, nil)
-	require.NoError(t, err)
-	assert.Equal(t, model.ReasonSQLError, refused.Reason)
-	assert.NotContains(t, h.readAllResponses(agent, refused.ID), secretText)
+	t.Log("A slow file runs before the fence, where an error first ends only an attempt.")
+	for _, suffix := range []string{"", " AND (SELECT count(*) FROM generate_series(1, 1000000)) > 0", "; SELECT count(*) FROM generate_series(1, 3000000)"} {
+		h.execute(`UPDATE users SET nickname = 'early' WHERE id = 2`)
+		source := `UPDATE users SET plan = CASE nickname WHEN 'late' THEN 'unique' ELSE plan END WHERE id = 2` + suffix
+		rehearsed, err := agent.Rehearse(h.ctx, client.Submission{Source: source}, nil)
+		require.NoError(t, err)
+		h.execute(`UPDATE users SET nickname = 'late' WHERE id = 2`)
+		refused, err := agent.Land(h.ctx, rehearsed.ID, nil)
+		require.NoError(t, err)
+		assert.Equal(t, model.ReasonSQLError, refused.Reason)
+		assert.NotContains(t, h.readAllResponses(agent, refused.ID), secretText)
+	}
 
 	h.execute(`GRANT SELECT ON ALL TABLES IN SCHEMA public TO app`)
 	assert.Contains(t, h.runSource(`UPDATE users SET plan = 'unique' WHERE id = 1`).Verdict.Refusal.Message, secretText)

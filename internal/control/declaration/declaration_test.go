@@ -211,3 +211,15 @@ func TestUpgradeKeepsADeclarationWithAnEarlierDigest(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, listExpiredObjects(t, admin))
 }
+
+func TestRestoreDoesNotReviveTheDeclarationOfAReplacedObject(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{
+		`DROP TABLE history; CREATE TABLE history (id int); ALTER TABLE accounts DROP "Note", ADD "Note" text`,
+		`ALTER TABLE history RENAME TO old_history; CREATE TABLE history (id int); ALTER TABLE accounts RENAME "Note" TO old_note; ALTER TABLE accounts ADD "Note" text`,
+	} {
+		database, admin := newDeclaredDatabase(t)
+		database.Exec(t, script+`; SELECT pgland.rebind_declarations()`)
+		assert.ElementsMatch(t, []string{"public.history", `public.accounts."Note"`}, listExpiredObjects(t, admin), script)
+	}
+}

@@ -13,7 +13,7 @@ func ListUndeclaredLoginTriggers(ctx context.Context, querier catalog.Querier) (
 	err = querier.QueryRow(ctx, `SELECT ARRAY(
 		SELECT pg_catalog.quote_ident(evtname) FROM pg_catalog.pg_event_trigger t
 		WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D' AND NOT EXISTS (
-		  SELECT FROM pgland.list_declarations() WHERE kind OPERATOR(pg_catalog.=) $1 AND object_oid OPERATOR(pg_catalog.=) t.oid)
+		  SELECT FROM pgland.list_declarations($1, t.oid))
 		ORDER BY evtname)`, HarmlessLoginTrigger.Name).Scan(&names)
 	if err != nil {
 		return nil, fmt.Errorf("list the event triggers on login: %w", err)

@@ -176,7 +176,7 @@ func (l *Landing) reviewError(err error, hasUnvalidatedReads bool) error {
 		return err
 	}
 	l.unfencedErrorCount++
-	return &ContentionError{Kind: ContentionConflict, Detail: refusal.Message + ", perhaps because of a concurrent commit"}
+	return &ContentionError{Kind: ContentionConflict, Detail: refusal.FormatQuotableMessage() + ", perhaps because of a concurrent commit"}
 }
 
 // disableDivisions keeps later plans from dividing any statement, and reports whether the

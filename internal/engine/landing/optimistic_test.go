@@ -216,6 +216,16 @@ func TestErrorThatRepeatsInEarlyStepsIsARefusal(t *testing.T) {
 	f.requireRefused(request, model.ReasonSQLError)
 }
 
+func TestAttemptDoesNotQuoteTheValuesOfAnErrorInsideAFunction(t *testing.T) {
+	f := newFixture(t, "")
+	request := f.prepare(`DO $$ BEGIN INSERT INTO accounts VALUES (98765, 0); END $$`, 0)
+	f.write(`INSERT INTO accounts VALUES (98765, 1)`)
+	_, err := f.lander.NewLanding(request).Attempt(t.Context())
+	detail := requireContention(t, err, landing.ContentionConflict).Detail
+	assert.Contains(t, detail, "accounts_pkey")
+	assert.NotContains(t, detail, "98765")
+}
+
 func TestAttemptEndsWhenTheFeedLags(t *testing.T) {
 	f := newFixture(t, "")
 	request := f.prepare(`UPDATE accounts SET balance = balance + 1 WHERE balance > 0`, 0)

@@ -56,6 +56,8 @@ func (f Forecast) assessQueue(ctx context.Context, a *assessor, rehearsed *rehea
 		refusal, _ := errors.AsType[*model.Refusal](err)
 		if refusal != nil && refusal.SQLState == sqlstate.ForeignFunction {
 			a.evidence.QueueRestriction = refusal.Message + "\n" + refusal.Hint
+		} else if refusal != nil && refusal.CodeError != nil {
+			a.evidence.QueueRestriction = "its updates cannot be queued: " + refusal.FormatQuotableMessage()
 		}
 		return nil
 	}
@@ -245,7 +247,7 @@ func (l *Landing) reviewQueueError(err error) error {
 	if refusal == nil || refusal.Reason != model.ReasonSQLError {
 		return err
 	}
-	message := refusal.Message
+	message := refusal.FormatQuotableMessage()
 	if refusal.SQLState == sqlstate.StaleCopy {
 		message = l.staleCopies.record(message)
 	}

@@ -141,7 +141,7 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 			refusal.Hint = "Every part must pass every check. Let the check select rows of pgland_new or of the batch table, without an aggregate."
 			return refusal
 		case isRefusal:
-			return d.newRefusal("the file", cmp.Or(refusal.Line, d.file.Batch.Line), errors.New("a part fails, although the whole file does not: "+refusal.Message))
+			return d.newRefusal("the file", cmp.Or(refusal.Line, d.file.Batch.Line), errors.New("a part fails, although the whole file does not: "+refusal.FormatQuotableMessage()))
 		case err != nil:
 			return err
 		}

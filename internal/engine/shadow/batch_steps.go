@@ -37,7 +37,7 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
 		mayBeEager = mayBeEager || (slices.Contains(b.job.reorderedSteps, step.Step) && pgerrcode.IsDataException(refusal.SQLState))
 		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager || b.job.mayFailByTime(failure)) {
-			declination := newDeclination("that fails: %s", refusal.Message)
+			declination := newDeclination("that fails: %s", refusal.FormatQuotableMessage())
 			declination.SQLState = refusal.SQLState
 			return declination
 		}

@@ -48,7 +48,7 @@ BEGIN
     IF NOT FOUND THEN
       RAISE 'function % cannot be replaced, or has changed since the rehearsal', function_oid::regprocedure;
     ELSIF NOT (pg_has_role(role_oid, original.proowner, 'USAGE') OR pgland.is_only_called_directly(function_oid, role_oid)
-               OR function_oid IN (SELECT object_oid FROM pgland.list_declarations() WHERE kind = 'queueable'))
+               OR EXISTS (SELECT FROM pgland.list_declarations('queueable', function_oid)))
     THEN
       RAISE 'role % does not own function %', role_oid::regrole, function_oid::regprocedure USING ERRCODE = 'PL022',
         HINT = format('Have an administrator run `pgland declare queueable ''%s''`, and submit the file again.', replace(function_oid::regprocedure::text, '''', $q$'\''$q$));

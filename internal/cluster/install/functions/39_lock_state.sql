@@ -8,7 +8,7 @@
 CREATE OR REPLACE FUNCTION pgland.find_lock_state_sources(words text[], OUT function_name text, OUT view_name text, OUT setting_function_oids oid[])
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
-  declared_oids oid[] := ARRAY(SELECT object_oid FROM pgland.list_declarations() WHERE kind = 'lock-independent');
+  declared_oids oid[] := ARRAY(SELECT object_oid FROM pgland.list_declarations('lock-independent'));
   schemas oid[] := ARRAY(SELECT oid FROM pg_namespace WHERE pgland.is_user_schema(nspname));
   patterns text[] := ARRAY(SELECT '%' || word || '%' FROM unnest(words) word);
 BEGIN

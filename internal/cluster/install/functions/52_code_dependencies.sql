@@ -4,27 +4,30 @@
 -- Returns the words of source as written and in lower case, and the contents of its pairs of double quotes.
 CREATE OR REPLACE FUNCTION pgland.list_source_words(source text) RETURNS name[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  -- Every ASCII character that an unquoted name cannot contain, apart from the space. A dollar sign can be part of a name or of a quote.
-  separators constant text := E'\t\n\x0b\f\r!"#%&\'()*+,-./:;<=>?@[\\]^`{|}~';
-  spaced text := translate(source, separators, repeat(' ', length(separators)));
+  -- This replaces every ASCII character that an unquoted name cannot contain. A dollar sign can be part of a name or of a quote.
+  spaced text COLLATE "C" := regexp_replace(source COLLATE "C", E'[\t-\r!-#%-/:-@[-^`{-~]+', ' ', 'g');
 BEGIN
   IF strpos(spaced, '$') > 0 THEN
     spaced := spaced || ' ' || replace(spaced, '$', ' ');
   END IF;
-  RETURN ARRAY(
-    SELECT DISTINCT word::name FROM unnest(string_to_array(spaced || ' ' || lower(spaced COLLATE "C"), ' ') || string_to_array(source, '"')) word WHERE word <> '');
+  RETURN array_remove(string_to_array(concat_ws(' ', spaced, nullif(lower(spaced), spaced)), ' ') || string_to_array(source, '"'), '')::name[];
 END $$;
 
--- Returns the tables whose columns, triggers, defaults, constraints, rules or policies can use one of the given objects, at any depth.
+-- Returns the tables whose columns, triggers, indexes, defaults, constraints, rules or policies can use one of the given objects, at any depth.
 -- names has the names of those objects and of new functions. Dynamic SQL and a language that is not analyzed can call any of function_oids.
 CREATE OR REPLACE FUNCTION pgland.list_dependent_tables(function_oids oid[], type_oids oid[], view_oids oid[], names name[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN ARRAY(
     WITH RECURSIVE code AS MATERIALIZED (
-      SELECT p.oid, lanname, pgland.list_source_words(prosrc) AS words
+      SELECT p.oid, lanname, prosrc, pgland.list_source_words(prosrc) AS words
       FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
       WHERE pgland.is_user_schema(nspname) AND lanname NOT IN ('c', 'internal')),
+    named_uses (class_oid, object_oid, user_oid) AS MATERIALIZED (
+      SELECT DISTINCT class_oid, object_oid, user_oid FROM (SELECT oid, unnest(words) FROM code) uses (user_oid, name) JOIN (
+        SELECT tableoid, oid, proname FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype
+        UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE oid >= 16384 AND relkind = 'v'
+        UNION ALL SELECT tableoid, oid, typname FROM pg_type WHERE oid >= 16384 AND typtype = 'd') used (class_oid, object_oid, name) USING (name)),
     dependents (class_oid, object_oid) AS (
       SELECT 'pg_proc'::regclass::oid, unnest(function_oids)
       UNION SELECT 'pg_type'::regclass, unnest(type_oids)
@@ -37,21 +40,17 @@ BEGIN
         SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (d.class_oid, d.object_oid)
           AND NOT EXISTS (SELECT FROM pg_class WHERE d.class_oid = 'pg_class'::regclass AND oid = d.object_oid AND relkind IN ('r', 'p'))
         UNION ALL
-        -- These are the objects that own a trigger, a default, a constraint, a rule or a policy, and the composite type of a column.
+        -- These are the objects that own a trigger, an index, a default, a constraint, a rule or a policy, and the composite type of a column.
         SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (d.class_oid, d.object_oid) AND deptype IN ('a', 'i', 'P')
-          AND classid NOT IN ('pg_type'::regclass, 'pg_proc'::regclass) AND (classid <> 'pg_class'::regclass OR refclassid = 'pg_type'::regclass)
+          AND classid NOT IN ('pg_type'::regclass, 'pg_proc'::regclass)
         UNION ALL
         SELECT 'pg_class'::regclass, attrelid FROM pg_class c JOIN pg_attribute ON atttypid = c.reltype
         WHERE d.class_oid = 'pg_class'::regclass AND c.oid = d.object_oid AND relkind IN ('r', 'p')
         UNION ALL
-        SELECT 'pg_proc'::regclass, code.oid FROM code, (
-          SELECT proname FROM pg_proc WHERE d.class_oid = 'pg_proc'::regclass AND oid = d.object_oid AND prorettype <> 'trigger'::regtype
-          UNION ALL SELECT relname FROM pg_class WHERE d.class_oid = 'pg_class'::regclass AND oid = d.object_oid AND relkind = 'v'
-          UNION ALL SELECT typname FROM pg_type WHERE d.class_oid = 'pg_type'::regclass AND oid = d.object_oid AND typtype = 'd') used (name)
-        WHERE used.name = ANY (words)
+        SELECT 'pg_proc'::regclass, user_oid FROM named_uses u WHERE (u.class_oid, u.object_oid) = (d.class_oid, d.object_oid)
         UNION ALL
-        SELECT 'pg_proc'::regclass, code.oid FROM pg_operator o JOIN pg_proc p ON d.class_oid = 'pg_operator'::regclass AND o.oid = d.object_oid JOIN code ON code.oid = p.oid
-        WHERE strpos(prosrc, oprname::text) > 0) edges)
+        SELECT 'pg_proc'::regclass, code.oid FROM pg_operator o, code
+        WHERE d.class_oid = 'pg_operator'::regclass AND o.oid = d.object_oid AND strpos(prosrc, oprname::text COLLATE "C") > 0) edges)
     SELECT oid FROM pg_class WHERE relkind IN ('r', 'p') AND oid IN (SELECT object_oid FROM dependents WHERE class_oid = 'pg_class'::regclass));
 END $$;
 
@@ -62,6 +61,7 @@ DECLARE
   found_oids oid[] := ARRAY[function_oid];
   descriptions text[] := '{}';
   caller record;
+  words name[];
 BEGIN
   WHILE cardinality(descriptions) < cardinality(found_oids) LOOP
     SELECT p.oid, p.proconfig, p.provolatile, p.proisstrict, coalesce(original.prosecdef, p.prosecdef) AS is_definer,
@@ -70,9 +70,10 @@ BEGIN
       LEFT JOIN pg_proc original ON original.proname = ('pgland_original_' || p.oid)::name AND original.pronamespace = 'pgland'::regnamespace
       WHERE p.oid = found_oids[cardinality(descriptions) + 1];
     descriptions := descriptions || concat_ws(' ', caller.oid::regprocedure, caller.proconfig, caller.provolatile, caller.proisstrict, caller.is_definer, caller.source);
+    words := pgland.list_source_words(caller.source);
     found_oids := found_oids || ARRAY(
       SELECT p.oid FROM pg_proc p
-      WHERE proname = ANY (pgland.list_source_words(caller.source)) AND p.oid >= 16384 AND p.oid <> ALL (found_oids) AND prorettype <> 'trigger'::regtype
+      WHERE proname = ANY (words) AND p.oid::bigint >= 16384 AND p.oid <> ALL (found_oids) AND prorettype <> 'trigger'::regtype
         AND pgland.is_user_schema((SELECT nspname FROM pg_namespace n WHERE n.oid = pronamespace))
         AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'));
   END LOOP;

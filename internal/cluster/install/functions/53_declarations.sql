@@ -45,7 +45,9 @@ BEGIN
 END $$;
 
 -- Returns the declarations that are in effect. Every role can call it, because it returns only names from the catalog.
-CREATE OR REPLACE FUNCTION pgland.list_declarations() RETURNS TABLE (kind text, object_name text, object_oid oid, table_name text, column_name text)
+-- only_kind and only_oid, unless they have their defaults, save the computation of other declarations' digests.
+CREATE OR REPLACE FUNCTION pgland.list_declarations(only_kind text DEFAULT '', only_oid oid DEFAULT 0)
+RETURNS TABLE (kind text, object_name text, object_oid oid, table_name text, column_name text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET jit = off AS $$
 BEGIN
   IF EXISTS (SELECT FROM pgland.declarations) THEN
@@ -53,7 +55,8 @@ BEGIN
         CASE WHEN d.object_type IN ('table', 'column') THEN pgland.format_table_name(o.name_parts[1], o.name_parts[2]) END, o.name_parts[3]::text
       FROM pgland.declarations d, LATERAL (
         SELECT * FROM pgland.list_declarable_objects(d.object_type) c WHERE c.object_oid = d.object_oid AND c.column_number = d.column_number OFFSET 0) o
-      WHERE o.object_name = d.object_name AND pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END) = d.definition_digest;
+      WHERE only_kind IN ('', d.kind) AND only_oid IN (0, d.object_oid) AND o.object_name = d.object_name
+        AND pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END) = d.definition_digest;
   END IF;
 END $$;
 
@@ -62,6 +65,17 @@ BEGIN
   UPDATE pgland.declarations SET object_oid = NULL
   WHERE object_oid IS NOT NULL AND (kind, object_name) NOT IN (SELECT kind, object_name FROM pgland.list_declarations())
     AND (SELECT pgland.find_restore_cause()) IS NULL;
+END $$;
+
+-- Runs in the transaction that drops or alters table_oids. A table or a column has no digest, so a dump
+-- that precedes expire_declarations would give its declaration to another one with that name.
+CREATE OR REPLACE FUNCTION pgland.expire_table_declarations(table_oids oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pgland.declarations WHERE object_type IN ('table', 'column') AND object_oid = ANY (table_oids)) AND NOT pgland.has_foreign_oids() THEN
+    UPDATE pgland.declarations d SET object_oid = NULL
+    WHERE object_type IN ('table', 'column') AND object_oid = ANY (table_oids)
+      AND NOT EXISTS (SELECT FROM pgland.list_declarations(d.kind, d.object_oid) effective WHERE effective.object_name = d.object_name);
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland.rebind_declarations() RETURNS void

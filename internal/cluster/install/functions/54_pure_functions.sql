@@ -8,7 +8,7 @@ BEGIN
       LEFT JOIN pg_depend ON classid = p.tableoid AND objid = p.oid AND deptype = 'e' LEFT JOIN pg_extension e ON e.oid = refobjid
     WHERE p.oid = target AND prokind = 'f' AND prorettype <> 'trigger'::regtype AND lanname NOT IN ('sql', 'plpgsql') AND (
       provolatile = 's' AND (extname IN ('citext', 'pg_trgm', 'unaccent') OR (extname, proname) IN (('postgis', 'st_asgeojson'), ('xml2', 'xml_valid')))
-      OR p.oid IN (SELECT object_oid FROM pgland.list_declarations() WHERE kind = 'pure')));
+      OR EXISTS (SELECT FROM pgland.list_declarations('pure', target))));
 END $$;
 
 -- Analyses are cached by schema version, and a landing relies on that of its rehearsal.

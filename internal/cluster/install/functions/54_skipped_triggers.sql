@@ -18,7 +18,7 @@ BEGIN
   root_trigger_oid := (SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgname = trigger_name);
   IF root_trigger_oid IS NULL THEN
     RAISE 'pgland:skip-trigger names the trigger %, which table % does not have', quote_ident(trigger_name), target::regclass USING ERRCODE = 'PL002';
-  ELSIF NOT EXISTS (SELECT FROM pgland.list_declarations() WHERE kind = 'skippable' AND object_oid = root_trigger_oid) THEN
+  ELSIF NOT EXISTS (SELECT FROM pgland.list_declarations('skippable', root_trigger_oid)) THEN
     RAISE 'the trigger % on % is not declared skippable', quote_ident(trigger_name), target::regclass
       USING ERRCODE = 'PL002', HINT = format('Have an administrator run `pgland declare skippable %s.%I`.', target::regclass, trigger_name);
   END IF;

@@ -35,7 +35,7 @@ BEGIN
       cause := format('publication %s includes pgland''s own tables, so its subscribers would receive the copy instead of the change', publication.publication_name);
     ELSIF EXISTS (SELECT FROM pg_class WHERE relreplident = 'f' AND (oid = target OR oid IN (SELECT relid FROM pg_partition_ancestors(target)))) THEN
       cause := format('it has REPLICA IDENTITY FULL, so the subscribers of publication %s would receive old rows that they never had', publication.publication_name);
-    ELSIF NOT EXISTS (SELECT FROM pgland.list_declarations() WHERE kind = 'gradual-updates' AND object_oid = publication.publication_oid) THEN
+    ELSIF NOT EXISTS (SELECT FROM pgland.list_declarations('gradual-updates', publication.publication_oid)) THEN
       cause := format('the subscribers of publication %s would not receive the change as one transaction', publication.publication_name);
       undeclared_name := publication.publication_name;
     END IF;

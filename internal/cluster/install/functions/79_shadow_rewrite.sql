@@ -7,7 +7,7 @@
 -- False if the operator has declared that no consumer polls the root table target by xmin or by a timestamp.
 CREATE OR REPLACE FUNCTION pgland_shadow.has_incremental_reader(target oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN NOT EXISTS (SELECT FROM pgland.list_declarations() WHERE kind = 'no-incremental-readers' AND object_oid = target);
+  RETURN NOT EXISTS (SELECT FROM pgland.list_declarations('no-incremental-readers', target));
 END $$;
 
 CREATE OR REPLACE FUNCTION pgland_shadow.needs_rewrite(target oid) RETURNS boolean LANGUAGE sql STABLE
