@@ -63,6 +63,16 @@ func (s *Session) limitValues(maxBytes int, readRows func(pgx.Rows) error) func(
 	}
 }
 
+// QueueSocketTimeout ends the session of a landing if its server stops reading. PostgreSQL sends an error before it releases
+// locks, and handles no signal while the socket is full. A slow server can reach the timeout too, so it is short only for a likely large error.
+func (t *Transaction) QueueSocketTimeout(batch *pgx.Batch) {
+	if t.program.CanQuoteLargeStatement() {
+		batch.Queue(`SET LOCAL tcp_user_timeout = '1s'`)
+	} else {
+		batch.Queue(`SET LOCAL tcp_user_timeout = '10s'`)
+	}
+}
+
 // limitMessages keeps the proposal's code from exhausting this process's memory with one error, notice or row.
 func limitMessages(config *pgconn.Config, limit *valueLimit) {
 	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {

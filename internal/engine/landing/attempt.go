@@ -186,6 +186,7 @@ func (a *attempt) runGuarded(ctx context.Context, options execution.Options, bod
 // catalog locks protect the reads of data whose writers do not pass the gate.
 func (a *attempt) setUpTransaction(ctx context.Context) error {
 	batch := &pgx.Batch{}
+	a.transaction.QueueSocketTimeout(batch)
 	a.transaction.QueueInitialSetup(batch)
 	a.transaction.QueueTableLoading(batch, a.session.addLoadedTables(a.request.Evidence.AccessedTables))
 	a.request.Evidence.Footprint.QueueCatalogLocks(batch, a.transaction.Secret)

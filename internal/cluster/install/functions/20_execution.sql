@@ -31,8 +31,6 @@ BEGIN
   THEN
     SET LOCAL log_min_messages = panic;
   END IF;
-  -- PostgreSQL sends an error before it releases locks, and handles no signal while the socket is full. Only this ends that write.
-  SET LOCAL tcp_user_timeout = '1s';
   INSERT INTO pgland.executions VALUES (pg_current_xact_id(), sha256(textsend(secret)), coalesce(nullif(current_setting('role'), 'none'), proposal_role));
   RETURN pg_current_xact_id();
 END $$;
