@@ -5,20 +5,33 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/model"
 )
 
 const connectionWaitProgress = "waiting for other landings to release their connections"
 
+// A landing in place that waits between attempts releases its slot to a waiting one, once it has had the slot for a time slice
+// since its preparation. It must then repeat that preparation, so the slice is as long, within these limits.
+const (
+	minSlotTimeSlice = 3 * time.Second
+	maxSlotTimeSlice = 10 * time.Second
+	slotPollInterval = 50 * time.Millisecond
+)
+
 // connectionSlots limits the landings that keep sessions on the primary outside an attempt,
 // which max_landings does not count. A landing holds one slot at most, and no session while it waits for one.
 type connectionSlots struct {
 	// stagedCount is the number of landings that use or wait for shadow tables.
 	stagedCount *atomic.Int32
+	// optimisticWaiterCount is the number of landings that wait for a slot of optimistic.
+	optimisticWaiterCount *atomic.Int32
 	// An optimistic landing has up to three sessions, a staged one has its workers and about five more, and a series has one.
 	optimistic, staged, series *semaphore.Weighted
 	// submitterQueues has a *semaphore.Weighted of size 1 for each submitterQueueKey.
@@ -28,6 +41,8 @@ type connectionSlots struct {
 type submitterQueueKey struct {
 	slots     *semaphore.Weighted
 	submitter string
+	// isRetry replaces submitter for the landings that have released a slot to another.
+	isRetry bool
 }
 
 // loadConnectionSlots scales the limits with the primary's max_connections.
@@ -42,20 +57,32 @@ func (s *Scheduler) loadConnectionSlots(ctx context.Context) (connectionSlots, e
 	newSlots := func(connectionsPerSlot, maxSlotCount int64) *semaphore.Weighted {
 		return semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
 	}
-	return connectionSlots{stagedCount: &atomic.Int32{}, submitterQueues: &sync.Map{}, optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8)}, nil
+	return connectionSlots{
+		stagedCount: &atomic.Int32{}, optimisticWaiterCount: &atomic.Int32{}, submitterQueues: &sync.Map{},
+		optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8),
+	}, nil
 }
 
 // acquireSlot shows the author of a proposal that has to wait for one of slots why it does.
 // Only one proposal of each submitter is in the queue of slots, so submitters alternate.
 func (t *term) acquireSlot(ctx context.Context, slots *semaphore.Weighted, job store.Job) error {
+	return t.acquireSlotInQueue(ctx, submitterQueueKey{slots: slots, submitter: job.Submitter}, job.Lease)
+}
+
+func (t *term) acquireSlotInQueue(ctx context.Context, key submitterQueueKey, lease store.Lease) error {
+	slots := key.slots
 	if slots.TryAcquire(1) {
 		return nil
 	}
-	err := t.Store.Update(ctx, job.Lease, store.Update{Progress: connectionWaitProgress})
+	if slots == t.connections.optimistic {
+		t.connections.optimisticWaiterCount.Add(1)
+		defer t.connections.optimisticWaiterCount.Add(-1)
+	}
+	err := t.Store.Update(ctx, lease, store.Update{Progress: connectionWaitProgress})
 	if err != nil {
 		return err
 	}
-	stored, _ := t.connections.submitterQueues.LoadOrStore(submitterQueueKey{slots, job.Submitter}, semaphore.NewWeighted(1))
+	stored, _ := t.connections.submitterQueues.LoadOrStore(key, semaphore.NewWeighted(1))
 	submitterQueue, _ := stored.(*semaphore.Weighted)
 	err = submitterQueue.Acquire(ctx, 1)
 	if err != nil {
@@ -64,7 +91,7 @@ func (t *term) acquireSlot(ctx context.Context, slots *semaphore.Weighted, job s
 	err = slots.Acquire(ctx, 1)
 	submitterQueue.Release(1)
 	if err == nil {
-		_ = t.Store.Update(ctx, job.Lease, store.Update{}) // The job's next update replaces the progress too.
+		_ = t.Store.Update(ctx, lease, store.Update{}) // The job's next update replaces the progress too.
 	}
 	return err
 }
@@ -100,7 +127,12 @@ func (w *workspaces) waitForSlot(ctx context.Context) error {
 	if needed == nil || needed == w.slots {
 		return nil
 	}
-	err := w.job.acquireSlot(ctx, needed, w.job.Job)
+	key := submitterQueueKey{slots: needed, submitter: w.job.Submitter}
+	if w.hasYieldedSlot {
+		// However many landings keep failing, only one of them precedes a first attempt.
+		key = submitterQueueKey{slots: needed, isRetry: true}
+	}
+	err := w.job.acquireSlotInQueue(ctx, key, w.job.Lease)
 	if err == nil {
 		w.slots = needed
 	}
@@ -112,4 +144,34 @@ func (w *workspaces) releaseSlot() {
 		w.slots.Release(1)
 		w.slots = nil
 	}
+	w.timeSliceEndsAt = time.Time{}
+}
+
+// startTimeSlice follows each preparation, which took preparationDuration. Only the first with the current slot counts.
+func (w *workspaces) startTimeSlice(preparationDuration time.Duration) {
+	if w.timeSliceEndsAt.IsZero() {
+		w.timeSliceEndsAt = time.Now().Add(min(max(preparationDuration, minSlotTimeSlice), maxSlotTimeSlice))
+	}
+}
+
+// yieldSlotDuring calls wait, which must not use w. Meanwhile it closes the sessions of a
+// landing in place and releases its slot, if its time slice has ended and another landing needs one.
+func (w *workspaces) yieldSlotDuring(ctx context.Context, wait func() error) error {
+	if w.slots != w.job.connections.optimistic {
+		return wait()
+	}
+	polling, stopPolling := context.WithCancel(ctx)
+	var task panics.WaitGroup
+	defer task.Wait()
+	defer stopPolling()
+	task.Go(func() {
+		for w.job.connections.optimisticWaiterCount.Load() == 0 || time.Now().Before(w.timeSliceEndsAt) {
+			if clock.Sleep(polling, slotPollInterval) != nil {
+				return
+			}
+		}
+		w.close(ctx)
+		w.hasYieldedSlot = true
+	})
+	return wait()
 }

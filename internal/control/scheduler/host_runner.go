@@ -9,6 +9,7 @@ package scheduler
 //  2. From registrationDelay on, the proposal names the host, and no server claims it while that host is alive.
 //  3. The host ends a rehearsal whose lease has ended. It retries nothing: after an error it
 //     removes its name, and a server starts again.
+//  4. A host that cannot reach the primary cannot save, so the server starts again once that host is silent.
 
 import (
 	"context"
@@ -36,6 +37,11 @@ import (
 // registrationDelay spares small rehearsals the registration's write.
 const registrationDelay = 500 * time.Millisecond
 
+// hostSilenceInterval is the time between two tests of a running rehearsal's host.
+const hostSilenceInterval = time.Second
+
+var errSilentHost = errors.New("has lost contact with the primary")
+
 var getBuildID = sync.OnceValue(func() string { return version.GetVersion() + " " + install.FunctionChecksum })
 
 // hostRequest is the body of a host's task.
@@ -60,9 +66,16 @@ func (s *Scheduler) runOnHost(ctx context.Context, opened *branch.Branch, reques
 		effects.Destinations[name] = outbox.Destination{Type: destination.Type}
 	}
 	var response hostResponse
-	err := opened.RunTask(ctx, hostRequest{Rehearsal: request, Config: s.Config, Effects: effects, Clock: s.clock.ExportState()}, &response)
+	taskContext, stopTask := context.WithCancelCause(ctx)
+	var hostWatch panics.WaitGroup
+	defer hostWatch.Wait()
+	defer stopTask(nil)
+	hostWatch.Go(func() { stopTask(s.waitForSilentHost(taskContext, opened.Host)) })
+	err := opened.RunTask(taskContext, hostRequest{Rehearsal: request, Config: s.Config, Effects: effects, Clock: s.clock.ExportState()}, &response)
 	_, hasHostAnswered := errors.AsType[*hostapi.Error](err)
 	switch {
+	case err != nil && errors.Is(context.Cause(taskContext), errSilentHost):
+		return context.Cause(taskContext)
 	case err != nil && !hasHostAnswered:
 		s.waitForHostedRehearsal(ctx, request.Job.Lease)
 	case response.NeedsPresentData:
@@ -71,6 +84,20 @@ func (s *Scheduler) runOnHost(ctx context.Context, opened *branch.Branch, reques
 		return errors.New(response.Error)
 	}
 	return err
+}
+
+// waitForSilentHost returns errSilentHost once the host called hostName is offline, or the error of ctx.
+func (s *Scheduler) waitForSilentHost(ctx context.Context, hostName string) error {
+	for clock.Sleep(ctx, hostSilenceInterval) == nil {
+		// The end of a rehearsal must not close a connection of the pool.
+		queryContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), hostSilenceInterval)
+		isSilent, err := s.Store.IsHostSilent(queryContext, hostName)
+		cancel()
+		if err == nil && isSilent {
+			return fmt.Errorf("branch host %s %w", hostName, errSilentHost)
+		}
+	}
+	return ctx.Err()
 }
 
 // waitForHostedRehearsal returns once no live host runs the rehearsal of lease. A host that this server cannot reach may still complete it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/failpoint"
+	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/primaryload"
 	"github.com/pgland/pgland/internal/control/store"
@@ -25,6 +26,8 @@ const (
 	maxBlockerWait = 10 * time.Second
 	// maxUnarmedWriterWait is the longest wait for all unarmed writers, before a new attempt tests whether the remaining ones matter.
 	maxUnarmedWriterWait = time.Second
+	// contentionSaveInterval is the contended time that a change of leader can discard.
+	contentionSaveInterval = time.Second
 )
 
 // landingJob takes one claimed proposal from its seal to its verdict.
@@ -35,10 +38,14 @@ type landingJob struct {
 	first, newest *watchedRehearsal
 	// unsavedAttempts are not yet in the proposal's history.
 	unsavedAttempts []model.Attempt
+	// contention includes Job.Contention. It leaves out the time spent waiting for a quorum or for other proposals.
+	contention store.Contention
+	// savedDuration is the last stored value of contention.ContendedDuration.
+	savedDuration time.Duration
 }
 
 func (t *term) land(ctx context.Context, job store.Job) (err error) {
-	current := &landingJob{term: t, Job: job, requestedAt: time.Now().Add(-job.Age)}
+	current := &landingJob{term: t, Job: job, requestedAt: time.Now().Add(-job.Age), contention: job.Contention, savedDuration: job.ContendedDuration}
 	err = current.run(ctx)
 	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 		return current.saveProgress(ctx, store.Update{Refusal: refusal})
@@ -144,8 +151,6 @@ func (j *landingJob) saveProgress(ctx context.Context, update store.Update) erro
 }
 
 func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspaces) error {
-	// contendedFor leaves out the time spent waiting for a quorum or for other proposals.
-	var contendedFor time.Duration
 	queuedAt := j.requestedAt
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := current.prepare(ctx)
@@ -188,23 +193,26 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 			return j.rehearseAgain(ctx, "a definition or a setting that it uses has changed")
 		}
 		update := store.Update{Strategy: outcome.Strategy, Attempts: []model.Attempt{outcome.Attempt}}
+		j.contention.FailedAttemptCount++
 		update.Refusal, _ = errors.AsType[*model.Refusal](err)
 		if update.Refusal == nil {
 			planningError := current.choosePlan(ctx)
 			if planningError != nil {
 				return planningError
 			}
-			update.Refusal = j.findContentionRefusal(current, outcome.Attempt, attemptCount, contendedFor+time.Since(startedAt))
+			update.Refusal = j.findContentionRefusal(current, outcome.Attempt, j.contention.ContendedDuration+time.Since(startedAt))
 		}
 		if update.Refusal != nil {
 			update.Result = outcome.Result
 			return j.saveProgress(ctx, update)
 		}
-		if err := j.saveRetry(ctx, update, attemptCount, err); err != nil {
+		if err := j.saveRetry(ctx, update, j.contention.FailedAttemptCount, err); err != nil {
 			return err
 		}
-		j.waitBeforeRetry(ctx, outcome, attemptCount)
-		contendedFor += time.Since(startedAt)
+		_ = current.yieldSlotDuring(ctx, func() error { // The next step reports the end of ctx.
+			j.countContention(ctx, startedAt, func() { j.waitBeforeRetry(ctx, outcome, attemptCount) })
+			return nil
+		})
 	}
 }
 
@@ -218,7 +226,7 @@ func (j *landingJob) waitForBlocker(ctx context.Context, current *workspaces, at
 	case errors.Is(attemptError, landing.ErrUnarmedWriter):
 		err = j.saveProgress(ctx, store.Update{Progress: "waiting: " + attemptError.Error()})
 		if err == nil {
-			err = j.lander.WaitForArmedGate(ctx, maxUnarmedWriterWait)
+			err = current.yieldSlotDuring(ctx, func() error { return j.lander.WaitForArmedGate(ctx, maxUnarmedWriterWait) })
 		}
 		return true, err
 	}
@@ -308,12 +316,13 @@ func (j *landingJob) waitForFeed(ctx context.Context, current *workspaces) error
 }
 
 // findContentionRefusal returns the refusal that follows a failed attempt, or nil for a retry.
-func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.Attempt, attemptCount int, contendedFor time.Duration) *model.Refusal {
-	if contendedFor < j.getRetryTimeout(current.plan) {
+func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.Attempt, contendedFor time.Duration) *model.Refusal {
+	// A shorter timeout follows from this lease's plan, so only its attempts count for that.
+	if contendedFor < j.Config.ContentionTimeout.Duration() && contendedFor-j.ContendedDuration < j.getRetryTimeout(current.plan) {
 		return nil
 	}
 	refusal := &model.Refusal{Hint: "Submit it again when the rows are less busy, or split it into proposals with fewer rows."}
-	message := fmt.Sprintf("%d attempts in %s failed. The last one: %s", attemptCount, contendedFor.Round(time.Second), attempt.Detail)
+	message := fmt.Sprintf("%d attempts in %s failed. The last one: %s", j.contention.FailedAttemptCount, contendedFor.Round(time.Second), attempt.Detail)
 	risk := current.inPlace.DescribeRisk()
 	if risk != nil {
 		refusal = risk
@@ -327,6 +336,30 @@ func (j *landingJob) findContentionRefusal(current *workspaces, attempt model.At
 		refusal.Keys = attempt.Conflicts[0].Keys
 	}
 	return refusal
+}
+
+// countContention calls wait, and adds the time since startedAt to j.contention. It stores that meanwhile, because the lease can end at any moment.
+func (j *landingJob) countContention(ctx context.Context, startedAt time.Time, wait func()) {
+	earlierDuration := j.contention.ContendedDuration
+	polling, stopPolling := context.WithCancel(ctx)
+	var task panics.WaitGroup
+	task.Go(func() {
+		for isLast := false; !isLast; {
+			isLast = clock.Sleep(polling, contentionSaveInterval) != nil
+			j.contention.ContendedDuration = earlierDuration + time.Since(startedAt)
+			j.saveContention(ctx)
+		}
+	})
+	defer task.Wait()
+	defer stopPolling()
+	wait()
+}
+
+// saveContention stores j.contention if it exceeds the stored value by contentionSaveInterval. After an error, the next call does.
+func (j *landingJob) saveContention(ctx context.Context) {
+	if j.contention.ContendedDuration-j.savedDuration >= contentionSaveInterval && j.Store.SaveContention(ctx, j.Lease, j.contention) == nil {
+		j.savedDuration = j.contention.ContendedDuration
+	}
 }
 
 func (j *landingJob) waitBeforeRetry(ctx context.Context, outcome landing.Outcome, attemptCount int) {

@@ -55,13 +55,21 @@ func (j *landingJob) waitForResume(ctx context.Context, current *workspaces) err
 		return nil
 	}
 	err := j.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: current.plan.Strategy, Progress: "paused: waiting for resume"})
-	for version := int64(0); err == nil; {
-		var proposal model.Proposal
-		proposal, err = j.Store.WaitForChange(ctx, j.ProposalID, version, maxBlockerWait)
-		if err == nil && !proposal.Paused {
-			return current.choosePlan(ctx)
+	if err == nil {
+		err = current.yieldSlotDuring(ctx, func() error { return j.waitWhilePaused(ctx) })
+	}
+	if err != nil {
+		return err
+	}
+	return current.choosePlan(ctx)
+}
+
+func (j *landingJob) waitWhilePaused(ctx context.Context) error {
+	for version := int64(0); ; {
+		proposal, err := j.Store.WaitForChange(ctx, j.ProposalID, version, maxBlockerWait)
+		if err != nil || !proposal.Paused {
+			return err
 		}
 		version = proposal.Version
 	}
-	return err
 }

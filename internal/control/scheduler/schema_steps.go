@@ -25,7 +25,7 @@ func (t *term) newSchemaLander() *migration.Lander {
 
 // landSchemaStep takes a claimed schema step to its verdict.
 func (t *term) landSchemaStep(ctx context.Context, job store.Job) error {
-	failureCount := 0
+	failureCount := job.FailedAttemptCount
 	request := migration.Request{Lease: job.Lease, Role: job.Role, ReportProgress: func(ctx context.Context, progress string, failed *model.Attempt) error {
 		if failed == nil { // A build can take longer than store.LandingTimeout.
 			return t.Store.SetSeriesProgress(ctx, job.Lease, progress, t.Config.RehearsedTimeout.Duration())
@@ -38,6 +38,10 @@ func (t *term) landSchemaStep(ctx context.Context, job store.Job) error {
 		}
 		return t.Store.Update(ctx, job.Lease, update)
 	}}
+	request.Contention = job.Contention
+	request.SaveContention = func(ctx context.Context, contention store.Contention) {
+		_ = t.Store.SaveContention(ctx, job.Lease, contention) // The next failed attempt stores it again.
+	}
 	err := json.Unmarshal([]byte(job.KeyRange), &request.Step)
 	if err == nil {
 		err = t.acquireSlot(ctx, t.connections.series, job)

@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/landing"
 	"github.com/pgland/pgland/internal/engine/plan"
+	"github.com/pgland/pgland/internal/engine/shadow"
 	"github.com/pgland/pgland/model"
 )
 
@@ -21,10 +22,13 @@ type workspaces struct {
 	// inPlace also holds the planner's estimates.
 	inPlace *landing.Landing
 	// staged is nil unless shadow tables are in use.
-	staged landing.Workspace
+	staged *shadow.Landing
 	plan   plan.Plan
 	// slots is the kind of which the job holds one, or nil.
 	slots *semaphore.Weighted
+	// timeSliceEndsAt is zero until the first preparation with that slot has ended.
+	timeSliceEndsAt time.Time
+	hasYieldedSlot  bool
 }
 
 func (w *workspaces) getCurrent() landing.Workspace {
@@ -64,6 +68,7 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 		return nil, err
 	}
 	startedAt := time.Now()
+	defer func() { w.startTimeSlice(time.Since(startedAt)) }()
 	result, err := w.prepareUnlessSuspended(ctx)
 	if errors.Is(err, errSuspended) {
 		err = w.job.waitForResume(ctx, w)
@@ -71,6 +76,10 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 			return nil, err
 		}
 		return w.prepare(ctx)
+	}
+	if w.staged != nil {
+		w.job.contention.ContendedDuration += w.staged.TakeStalledDuration()
+		w.job.saveContention(ctx)
 	}
 	restriction := w.ruleOutShadow(ctx, err)
 	if restriction == nil {

@@ -42,6 +42,16 @@ func (s *Store) IsRehearsalHosted(ctx context.Context, lease Lease) (isHosted bo
 	return isHosted, err
 }
 
+// IsHostSilent reports whether the branch host called hostName is registered, and has sent no heartbeat for hostTimeout while the primary was available.
+func (s *Store) IsHostSilent(ctx context.Context, hostName string) (isSilent bool, err error) {
+	if s.heartbeats.getUninterruptedDuration(time.Now()) < hostTimeout {
+		return false, nil
+	}
+	err = s.pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.branch_hosts WHERE name = $1 AND NOT `+isRecent("$2")+`)`, hostName, hostTimeout).Scan(&isSilent)
+	// The query can have waited for the primary.
+	return isSilent && s.heartbeats.getUninterruptedDuration(time.Now()) >= hostTimeout, err
+}
+
 func splitLeases(leases []Lease) (ids []string, tokens []int64) {
 	for _, lease := range leases {
 		ids = append(ids, lease.ProposalID)

@@ -49,6 +49,8 @@ type Job struct {
 	OldestRunningXID string
 	// InterruptedRehearsalStart is when the announced rehearsal of the previous lease began, or nil if none was interrupted.
 	InterruptedRehearsalStart *time.Time
+	// Contention is that of the earlier leases.
+	Contention
 }
 
 const returnJobs = `
@@ -57,7 +59,7 @@ const returnJobs = `
 	  coalesce(series_id, ''), encrypted_range,
 	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
 	  (SELECT previous.rehearsal_started_at FROM pgland.proposals previous WHERE previous.id = proposals.id AND previous.state = 'rehearsing'),
-	  source_hash, crash_count`
+	  contended_duration, failed_attempt_count, source_hash, crash_count`
 
 // A proposal can crash its server, as by using all memory, and the others that run there share its
 // count. From suspectCrashCount on they therefore run one at a time, and at maxCrashCount one is refused.

@@ -48,6 +48,10 @@ type Request struct {
 	Step schemastep.Step
 	// ReportProgress returns store.ErrLeaseLost if the caller may no longer work on the step. failed can be nil.
 	ReportProgress func(ctx context.Context, progress string, failed *model.Attempt) error
+	// Contention is that of the step's earlier leases.
+	Contention store.Contention
+	// SaveContention can be nil. It follows each failed attempt.
+	SaveContention func(context.Context, store.Contention)
 }
 
 // stepWorker has the session of one request. That is kept between attempts, which its caches make shorter.
@@ -78,7 +82,11 @@ func (l *Lander) CleanUp(ctx context.Context, request Request) error {
 
 func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(context.Context) error) error {
 	defer w.closeSession()
-	var contendedFor time.Duration
+	var earlier store.Contention
+	if !w.isCleanup {
+		earlier = w.Contention
+	}
+	contendedFor := earlier.ContendedDuration
 	cancelledScanCount := 0
 	for attemptCount := 1; ; attemptCount++ {
 		err := w.prepareAttempt(ctx, activity)
@@ -105,14 +113,17 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 		}
 		if contendedFor >= w.lander.ContentionTimeout || cancelledScanCount == maxCancelledScanCount {
 			return &model.Refusal{
-				Reason: model.ReasonContention, Line: w.Step.Line, Message: fmt.Sprintf("%d attempts to %s failed. The last one: %v", attemptCount, activity, err),
+				Reason: model.ReasonContention, Line: w.Step.Line, Message: fmt.Sprintf("%d attempts to %s failed. The last one: %v", earlier.FailedAttemptCount+attemptCount, activity, err),
 				Hint: "Submit it again when the table has no long transaction, and customers write less.",
 			}
 		}
 		delay := min(minRetryDelay*time.Duration(attemptCount), maxRetryDelay)
 		// The time of a scan is no contention.
 		contendedFor += min(time.Since(startedAt), maintenanceLockWait) + delay
-		err = w.ReportProgress(ctx, fmt.Sprintf("trying again after attempt %d: %v", attemptCount, err), failed)
+		if w.SaveContention != nil && !w.isCleanup {
+			w.SaveContention(ctx, store.Contention{ContendedDuration: contendedFor, FailedAttemptCount: earlier.FailedAttemptCount + attemptCount})
+		}
+		err = w.ReportProgress(ctx, fmt.Sprintf("trying again after attempt %d: %v", earlier.FailedAttemptCount+attemptCount, err), failed)
 		if err == nil {
 			err = clock.Sleep(ctx, delay/2+rand.N(delay))
 		}

@@ -118,6 +118,9 @@ type job struct {
 	barrierTransactionID string
 	// snapshotWait is the longest time that waitForSnapshots took.
 	snapshotWait time.Duration
+	stallPolicy  stallPolicy
+	// stalledDuration is the time of the stalls under stallPolicyReturn that no caller has taken.
+	stalledDuration time.Duration
 }
 
 // stage creates the job's objects and stages every row. The caller closes j in any case.

@@ -255,6 +255,7 @@ func (j *job) buildFenceRequest() landing.Request {
 
 // Attempt follows Prepare, and is like [landing.Landing.Attempt].
 func (l *Landing) Attempt(ctx context.Context, _ ...model.Attempt) (landing.Outcome, error) {
+	defer l.job.setStallPolicy(stallPolicyFail)()
 	outcome, err := l.fence.Attempt(ctx)
 	// Overlapping proposals land between two attempts, and stop the mirror. Each attempt would then need two
 	// fences in a row to succeed, so a running mirror gets further tries at once.

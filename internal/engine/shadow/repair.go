@@ -54,7 +54,9 @@ func (j *job) repairBelow(ctx context.Context, targetKeyCount int64) error {
 
 func (j *job) repeatRounds(ctx context.Context, targetKeyCount int64) error {
 	leastCount := int64(maxLoggedKeys)
+	var stall repairStall
 	for stalledCount := 0; ; {
+		startedAt := time.Now()
 		keyCount, err := j.repairRound(ctx, stalledCount)
 		if err == nil {
 			err = j.limitWorkspaces(ctx, keyCount)
@@ -69,6 +71,10 @@ func (j *job) repeatRounds(ctx context.Context, targetKeyCount int64) error {
 		}
 		if err != nil || keyCount < targetKeyCount {
 			return err
+		}
+		stall.addRound(keyCount, j.limits.maxDividedKeys, time.Since(startedAt))
+		if stall.isConfirmed() && j.stallPolicy != stallPolicyContinue {
+			return j.endStalledRepair(stall)
 		}
 		if keyCount >= leastCount {
 			stalledCount++

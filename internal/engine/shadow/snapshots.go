@@ -123,6 +123,9 @@ var errPaused = errors.New("the proposal is paused")
 // waitForSnapshots returns when a fence has a chance. It repairs meanwhile.
 func (j *job) waitForSnapshots(ctx context.Context) error {
 	startedAt := time.Now()
+	if !j.progress.isLongCopy {
+		defer j.setStallPolicy(stallPolicyReturn)()
+	}
 	defer func() { j.snapshotWait = max(j.snapshotWait, time.Since(startedAt)) }()
 	return j.waitForBlockers(ctx, snapshotPollGap, quickSnapshotTimeout, func() (string, error) {
 		pause, err := j.findPause(ctx)

@@ -147,7 +147,8 @@ BEGIN
       timing.may_stage AND timing.changes_at = staged_until OR NOT timing.is_held AND (staged_until > clock_timestamp()) IS NOT TRUE) THEN
       RETURN;
     END IF;
-    UPDATE pgland.proposals SET state = 'rehearsed', progress = '', lease_owner = NULL, lease_token = lease_token + 1, deadline = now() + rehearsed_timeout
+    UPDATE pgland.proposals SET state = 'rehearsed', progress = '', lease_owner = NULL, lease_token = lease_token + 1, deadline = now() + rehearsed_timeout,
+      contended_duration = '0', failed_attempt_count = 0
       WHERE id = proposal;
   END IF;
   PERFORM pgland.start_landing(proposal, landing_timeout);
