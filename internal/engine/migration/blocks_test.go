@@ -47,8 +47,9 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"suspended key and a trigger": {"ALTER TABLE accounts DROP CONSTRAINT own_plan;\nUPDATE accounts SET plan_id = 2;\nALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;", 3, 4},
 		"counter and backfill": {"ALTER TABLE plans ADD use_count int; CREATE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET use_count = coalesce(use_count, 0) + 1; RETURN NULL; END';\n" +
 			"CREATE TRIGGER count_use AFTER INSERT ON accounts EXECUTE FUNCTION count_use();\nUPDATE plans SET use_count = 50 WHERE use_count IS NULL;", 4, 5},
-		"rule before default":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
-		"build after a rename": {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
+		"drop beside an addition": {"ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CHECK (balance > 0);\nUPDATE plans SET name = name;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (kind <> '');", 3, 5},
+		"rule before default":     {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename":    {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -330,6 +331,12 @@ func TestNewColumnsOfATableAndItsHistoryShareAFence(t *testing.T) {
 		}
 		runPsql(t, reference, test.sql)
 		require.Equal(t, dumpDatabase(t, reference), dumpDatabase(t, f.primary), test.sql)
+	}
+	for index, between := range []string{`UPDATE events SET amount = 0`, `ALTER TABLE events ALTER amount TYPE int; CREATE INDEX ON accounts (kind)`} {
+		// The refused block has committed its first part on the branch.
+		runPsql(t, f.branch, `ALTER TABLE plans DROP IF EXISTS e0`)
+		err := f.rehearseMigration(fmt.Sprintf(`BEGIN; ALTER TABLE plans ADD e%d int; %s; ALTER TABLE plan_history ADD e%[1]d int; COMMIT`, index, between))
+		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "a trigger that copies rows")
 	}
 }
 

@@ -238,11 +238,14 @@ func (r *Rehearser) observeGroup(ctx context.Context, current *session, statemen
 		block := r.getBlock(statements[0].TransactionNumber)
 		if block.Start == nil {
 			block.Start = start
+			err = loadBlockCode(ctx, current, block)
 		}
 		observation.BlockStart = block.Start
 	}
 	defer current.Rollback(ctx)
-	err = current.execute(ctx, "BEGIN")
+	if err == nil {
+		err = current.execute(ctx, "BEGIN")
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -68,8 +68,12 @@ type Block struct {
 	statefulDefaultLine int
 	coreLine            int
 	// removalLine is that of a step after which a table has fewer rules than at the start.
-	removalLine  int
-	defaultLines map[objectKey]int
+	removalLine int
+	// dropLine is that of the last step that drops a constraint, even if its table gets another one.
+	dropLine int
+	// extensionLines has, by a table's OID, the line of the last part that adds a column to it.
+	extensionLines map[uint32]int
+	defaultLines   map[objectKey]int
 	// dataLine is that of a data statement that uses an existing table, and tableLines has those by the table's name. writeLines has those that write it.
 	dataLine   int
 	opaqueLine int
@@ -197,6 +201,9 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 		if step.effect.startsCore() && step.effect.kind != effectDefault {
 			b.coreLine = cmp.Or(b.coreLine, step.Line)
 		}
+		if step.effect.removesConstraint {
+			b.dropLine = step.Line
+		}
 		if step.effect.removesRule && hasFewerRules(b.Start, after) {
 			b.removalLine = cmp.Or(b.removalLine, step.Line)
 		}
@@ -212,7 +219,11 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 	}
 	b.current = after
 	steps, err := formCore(steps, b.removalLine > 0)
-	return combineColumnAdditions(steps, after), err
+	if err != nil {
+		return nil, err
+	}
+	steps = combineColumnAdditions(steps, after)
+	return steps, b.checkColumnAdditions(steps)
 }
 
 // checkStep compares step with the block's earlier parts, from which a data change or a SET separates it.
@@ -220,6 +231,8 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 	switch isBehavior := step.effect.kind == effectBehavior; {
 	case b.removalLine > 0:
 		return &DivisionError{b.removalLine, step.Line, fewerRulesCause}
+	case b.dropLine > 0 && b.restoresRule(step):
+		return &DivisionError{b.dropLine, step.Line, fewerRulesCause}
 	case isBehavior && b.dataLine+b.coreLine > 0:
 		return &DivisionError{cmp.Or(b.dataLine, b.coreLine), step.Line, missedWriteCause}
 	}
@@ -242,6 +255,12 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 		}
 	}
 	return nil
+}
+
+// restoresRule reports whether step adds a rule under a name that one had at the start of the block, and that an earlier part has freed.
+func (b *Block) restoresRule(step Step) bool {
+	return step.effect.kind == effectRule && step.effect.reusesName &&
+		!slices.ContainsFunc(b.current, func(object Object) bool { return slices.Contains(step.effect.createdNames, object.Name) })
 }
 
 // checkPostponedDrop returns a *DivisionError unless the constraint that statement has dropped late could only reject the data change's writes.

@@ -25,6 +25,11 @@ func listColumnNames(objects []Object) map[uint32]string {
 	return names
 }
 
+// canCopyRows takes the result of listColumnNames.
+func canCopyRows(columnNames map[uint32]string, left, right uint32) bool {
+	return left != right && (strings.Contains(columnNames[left], columnNames[right]) || strings.Contains(columnNames[right], columnNames[left]))
+}
+
 // combineColumnAdditions combines the steps that add columns to two tables, if in after one table has all the other's columns consecutively.
 func combineColumnAdditions(steps []Step, after []Object) []Step {
 	columnNames := listColumnNames(after)
@@ -32,9 +37,7 @@ func combineColumnAdditions(steps []Step, after []Object) []Step {
 	for _, step := range steps {
 		extendedTables = append(extendedTables, step.effect.extendedTables...)
 	}
-	canCopy := func(left, right uint32) bool {
-		return left != right && (strings.Contains(columnNames[left], columnNames[right]) || strings.Contains(columnNames[right], columnNames[left]))
-	}
+	canCopy := func(left, right uint32) bool { return canCopyRows(columnNames, left, right) }
 	isRelated := func(earlier, later Step) bool {
 		return slices.ContainsFunc(earlier.effect.extendedTables, func(left uint32) bool {
 			return slices.ContainsFunc(later.effect.extendedTables, func(right uint32) bool {
@@ -67,4 +70,40 @@ func combineColumnAdditions(steps []Step, after []Object) []Step {
 		}
 	}
 	return steps
+}
+
+// checkColumnAdditions returns a *DivisionError if separate parts add columns to two tables between which a trigger can copy rows.
+func (b *Block) checkColumnAdditions(steps []Step) error {
+	columnNames := listColumnNames(b.current)
+	for _, step := range steps {
+		for _, later := range step.effect.extendedTables {
+			for earlier, line := range b.extensionLines {
+				isSeparate := !slices.Contains(step.effect.extendedTables, earlier)
+				if isSeparate && canCopyRows(columnNames, earlier, later) && (b.hasCopyingTrigger(earlier, later) || b.hasCopyingTrigger(later, earlier)) {
+					return &DivisionError{line, step.Line, "a trigger that copies rows between their tables could fail a customer's write between them"}
+				}
+			}
+		}
+		for _, table := range step.effect.extendedTables {
+			b.extensionLines = setLine(b.extensionLines, table, step.Line)
+		}
+	}
+	return nil
+}
+
+// hasCopyingTrigger reports whether the function of a trigger of the table source names the table target, and has a star.
+func (b *Block) hasCopyingTrigger(source, target uint32) bool {
+	return slices.ContainsFunc(b.current, func(trigger Object) bool {
+		if trigger.Kind != kindTrigger || trigger.TableOID != source {
+			return false
+		}
+		_, name := parseTrigger(trigger)
+		return slices.ContainsFunc(b.Functions, func(function FunctionSource) bool {
+			if function.Name != name || !strings.Contains(function.Body, "*") {
+				return false
+			}
+			found, _ := ListIdentifiers(function.Body) // Code that cannot be scanned names no table.
+			return slices.ContainsFunc(b.current, func(table Object) bool { return table.TableOID == target && slices.Contains(found.All, table.Table) })
+		})
+	})
 }
