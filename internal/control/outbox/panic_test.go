@@ -28,7 +28,7 @@ func TestPanicOfASenderFailsOnlyItsAttempt(t *testing.T) {
 	f.landProposal(t, "a", "webhook", `{}`, 1)
 	dispatcher, claim := claimEffect(t, f.newOutbox(t))
 	dispatcher.sender = panickingSender{sender: dispatcher.sender}
-	assert.Equal(t, model.DeliveryPending, dispatcher.attemptDelivery(t.Context(), claim).outcome.state)
+	assert.Equal(t, model.DeliveryPending, dispatcher.attemptDelivery(t.Context(), claim).state)
 	dispatcher.sender = panickingSender{sender: dispatcher.sender, recordsSubmission: true}
-	assert.Equal(t, model.DeliveryInDoubt, dispatcher.attemptDelivery(t.Context(), claim).outcome.state)
+	assert.Equal(t, model.DeliveryInDoubt, dispatcher.attemptDelivery(t.Context(), claim).state)
 }

@@ -30,7 +30,9 @@ type RewriteError struct {
 	Refusal *model.Refusal
 }
 
-func (e *RewriteError) Error() string { return "pgland's rewrite of " + e.Refusal.FormatQuotableMessage() }
+func (e *RewriteError) Error() string {
+	return "pgland's rewrite of " + e.Refusal.FormatQuotableMessage()
+}
 
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
