@@ -79,6 +79,22 @@ func TestWaitingLandingsReleaseTheirConnectionSlots(t *testing.T) {
 	}
 }
 
+// The first landing sleeps on the primary, and so keeps its admission.
+func TestLandingBehindAnotherNamesItsWait(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.max_landings = 1\nscheduler.shadow.enabled = false")
+	// A branch has no TCP port.
+	slowID := h.rehearseAfter("", "SELECT pg_sleep(CASE WHEN inet_server_port() IS NULL THEN 0.5 ELSE 86400 END);\nINSERT INTO totals VALUES (1)").ID
+	id := h.rehearseAfter("", doubleBalance).ID
+	h.requestLanding(slowID)
+	h.waitForSQL(`SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%86400%' AND query_start < now() - interval '1s')`)
+	h.requestLanding(id)
+	h.waitUntilProgressMatches(id, "^waiting for other landings that use the same data, or that fill max_landings$")
+	_, err := h.api.Cancel(h.ctx, slowID)
+	require.NoError(t, err)
+	h.landWithReason(id, "")
+}
+
 // The first leader stores its contended time, and the second one reaches the timeout of an hour only by adding its own to the stored value.
 func TestContentionTimeoutContinuesUnderANewLeader(t *testing.T) {
 	t.Parallel()

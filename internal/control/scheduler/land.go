@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
@@ -14,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -28,6 +30,9 @@ const (
 	maxUnarmedWriterWait = time.Second
 	// contentionSaveInterval is the contended time that a change of leader can discard.
 	contentionSaveInterval = time.Second
+	// admissionReportDelay spares the short waits of a burst two writes each.
+	admissionReportDelay  = 3 * time.Second
+	admissionWaitProgress = "waiting for other landings that use the same data, or that fill max_landings"
 )
 
 // landingJob takes one claimed proposal from its seal to its verdict.
@@ -42,6 +47,8 @@ type landingJob struct {
 	contention store.Contention
 	// savedDuration is the last stored value of contention.ContendedDuration.
 	savedDuration time.Duration
+	// retryProgress describes the last failed attempt, or is empty.
+	retryProgress string
 }
 
 func (t *term) land(ctx context.Context, job store.Job) (err error) {
@@ -240,6 +247,7 @@ func (j *landingJob) saveRetry(ctx context.Context, update store.Update, attempt
 	}
 	update.State = model.StateLanding
 	update.Progress = fmt.Sprintf("trying again after attempt %d: %v", attemptCount, attemptError)
+	j.retryProgress = update.Progress
 	return j.saveProgress(ctx, update)
 }
 
@@ -269,7 +277,7 @@ func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queue
 	if attemptCount > 1 && current.staged != nil {
 		reserved = reserved.AddWrittenTables()
 	}
-	leave, err = j.admission.enter(ctx, j.Submitter, queuedAt, reserved, class)
+	leave, err = j.waitForAdmission(ctx, queuedAt, reserved, class)
 	if err != nil {
 		return nil, err
 	}
@@ -278,6 +286,24 @@ func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queue
 		return nil, err
 	}
 	return leave, nil
+}
+
+// waitForAdmission is admissionQueue.enter. After admissionReportDelay, the progress names that wait, and the last failure.
+func (j *landingJob) waitForAdmission(ctx context.Context, queuedAt time.Time, reserved *footprint.Footprint, class attemptClass) (leave func(), err error) {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	var task panics.WaitGroup
+	defer task.Wait()
+	defer stopWaiting()
+	task.Go(func() {
+		if clock.Sleep(waiting, admissionReportDelay) != nil {
+			return
+		}
+		// A failed update is harmless: the heartbeat detects a lost lease.
+		_ = j.Store.Update(ctx, j.Lease, store.Update{Progress: strings.TrimSuffix(admissionWaitProgress+"; "+j.retryProgress, "; ")})
+		<-waiting.Done()
+		_ = j.Store.Update(ctx, j.Lease, store.Update{Progress: j.retryProgress})
+	})
+	return j.admission.enter(ctx, j.Submitter, queuedAt, reserved, class)
 }
 
 func (j *landingJob) classifyAttempt(current *workspaces) attemptClass {
