@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -151,5 +152,13 @@ func dumpDatabase(t *testing.T, database *installtest.Database) string {
 	output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath("pg_dump"),
 		"--exclude-schema=pgland*", "--restrict-key=test", "--dbname="+database.AdminURL).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return string(output)
+	// The physical order of updated rows depends on when their pages were pruned.
+	lines := strings.Split(string(output), "\n")
+	for index, line := range lines {
+		if strings.HasPrefix(line, "COPY ") && strings.HasSuffix(line, " FROM stdin;") {
+			rows := lines[index+1:]
+			slices.Sort(rows[:slices.Index(rows, `\.`)])
+		}
+	}
+	return strings.Join(lines, "\n")
 }

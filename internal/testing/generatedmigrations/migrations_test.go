@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("migrations.seed", 1, "the seed of the first case; each further case has the next one")
-	caseCount       = flag.Uint64("migrations.cases", 16, "the number of cases")
+	caseCount       = flag.Uint64("migrations.cases", 20, "the number of cases")
 	workerCount     = flag.Int("migrations.workers", min(2, runtime.NumCPU()), "the number of clusters")
 	maxFailureCount = flag.Uint64("migrations.failures", 10, "the number of failed cases after which no further one starts")
 	onlyDisturbance = flag.String("migrations.disturbance", "", "if not empty, the seeds with another disturbance are skipped, and still count as cases")
