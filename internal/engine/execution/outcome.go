@@ -135,6 +135,12 @@ func (t *Transaction) VerifyChecks() error {
 	return nil
 }
 
+// HasCheckFailed reports whether a part of the check step has returned a row. [Transaction.VerifyChecks] then fails.
+func (t *Transaction) HasCheckFailed(step Step) bool {
+	result, hasRun := t.checks[step.Index]
+	return hasRun && !result.Passed
+}
+
 // NewCheckRefusal returns the refusal for a check that has failed.
 func NewCheckRefusal(check proposal.Check, result model.CheckResult) *model.Refusal {
 	count := fmt.Sprintf("%d rows", len(result.FailingRows))

@@ -181,6 +181,20 @@ func (v *View) newReadFunction(ctx context.Context, before, after Reader) relati
 // ListKeys returns the keys that have output. A check passes if there are none.
 func (v *View) ListKeys() []relational.Row { return v.result.listKeys() }
 
+// CountKeys returns the number of keys that have output.
+func (v *View) CountKeys() int { return len(v.result.groups) }
+
+// SampleKeys returns up to maxCount arbitrary keys that have output, in time that does not depend on the others.
+func (v *View) SampleKeys(maxCount int) (keys []relational.Row) {
+	for _, current := range v.result.groups {
+		if len(keys) == maxCount {
+			break
+		}
+		keys = append(keys, current.key)
+	}
+	return keys
+}
+
 // Restrict returns the statement for only the given keys. See [relational.Tree.Restrict].
 func (v *View) Restrict(keys []relational.Row) string {
 	return v.tree.Restrict(v.state, v.selectKeys(keys))

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,22 @@ func TestStatementAfterDynamicSQLUsesItsViewOnlyIfItsMeaningIsUnchanged(t *testi
 			assert.Equal(t, expected, f.queryText(`SELECT note FROM notes WHERE account_id = 9`))
 		})
 	}
+}
+
+// The check of all 500,000 keys would exceed the fence.
+func TestCheckThatFailsForManyRowsIsRefusedAsFailed(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE stock (id int PRIMARY KEY, quantity int NOT NULL); INSERT INTO stock VALUES (0, 1)`)
+	request := f.prepare("INSERT INTO notes VALUES (3, '');\n-- pgland:check in_stock\nSELECT id FROM stock WHERE quantity < 0", 1)
+	f.write(`INSERT INTO stock SELECT generate_series(1, 500000), -1`)
+	f.warm()
+	f.lander.Fences.Limits.FenceTimeout = 150 * time.Millisecond
+	var err error
+	for range 10 { // Any fence can time out on a busy machine.
+		err = f.attemptOnce(request)
+		if _, isContention := errors.AsType[*landing.ContentionError](err); !isContention {
+			break
+		}
+	}
+	requireRefusal(t, err, model.ReasonCheckFailed)
+	require.ErrorContains(t, err, "at least 10 rows")
 }

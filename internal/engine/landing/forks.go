@@ -212,7 +212,23 @@ func (e *executor) finishFencedView(ctx context.Context, index int) ([]execution
 	if err != nil {
 		return nil, err
 	}
+	hasFailed, err := e.runCheckSample(ctx, index)
+	if err != nil || hasFailed {
+		return nil, err
+	}
 	return e.steps[index].listRestrictedParts(e.forks[index].view), nil
+}
+
+// runCheckSample runs a check whose view has too many keys for a fence on a few of them. One
+// returned row fails the check. Otherwise the sample decides nothing, and all keys must run.
+func (e *executor) runCheckSample(ctx context.Context, index int) (hasFailed bool, err error) {
+	current, view := e.steps[index], e.forks[index].view
+	if current.id.Kind != execution.StepCheck || view.CountKeys() < maxSmallPartKeys || current.tree.GetPreparation() != "" {
+		return false, nil
+	}
+	part := execution.Part{Step: current.id, SQL: execution.WrapCheck(view.Restrict(view.SampleKeys(maxReportedKeys))), IsSmall: true}
+	err = e.sendParts(ctx, &pgx.Batch{}, []execution.Part{part}, plan.PhaseFence, false)
+	return err == nil && e.transaction.HasCheckFailed(current.id), err
 }
 
 // listRestrictedParts returns the whole step, without its search, in the state of view.
