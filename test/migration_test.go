@@ -105,6 +105,8 @@ func TestMigrationLandsEachPartOnceThroughCrashesAndAFailover(t *testing.T) {
 	require.EqualValues(t, 1, h.queryInteger("SELECT "+leftoverCountSQL))
 	h.startServer(h.Servers[0])
 	// No server has observed the failover, so the migration is held until another request.
+	h.waitForSQL("SELECT EXISTS (SELECT FROM pgland.unattended_restarts WHERE $1 = ANY (held_proposal_ids))", id)
+	require.EqualValues(t, 3, h.queryInteger("SELECT pgland.count_landed_parts($1)", id))
 	_, err = h.api.RequestLanding(h.ctx, id)
 	require.NoError(t, err)
 

@@ -38,6 +38,7 @@ func TestUpgradeDuringALanding(t *testing.T) {
 				landings["migration"] = interruptedLanding{
 					"-- pgland:migration\nALTER TABLE wallets ADD note text; " + addPointSQL, "schema_step_after_commit", false,
 				}
+				landings["index build"] = interruptedLanding{"-- pgland:migration\n" + addPointSQL + "; CREATE INDEX ON wallets (points)", "schema_step_after_builds", false}
 			}
 			release := buildRelease(t, releaseCommit)
 			for name, landing := range landings {
@@ -81,7 +82,12 @@ func upgradeDuringLanding(t *testing.T, releaseCommit, release string, landing i
 	u.startServer(u.Servers[0])
 
 	proposal := u.landByID(id)
-	require.Equal(t, model.StateLanded, proposal.State, "%+v", proposal.Verdict)
+	if landing.failpoint == "schema_step_after_builds" { // The release did not record the objects of its steps.
+		require.Equal(t, model.ReasonDrift, proposal.Reason, "%+v", proposal.Verdict)
+		u.waitForSQL(`SELECT count(*) = 1 FROM pg_index WHERE indrelid = 'wallets'::regclass`)
+	} else {
+		require.Equal(t, model.StateLanded, proposal.State, "%+v", proposal.Verdict)
+	}
 	assert.EqualValues(t, walletCount, u.queryInteger(`SELECT count(*) FROM wallets WHERE points = 1`))
 	assert.Equal(t, depositCount, u.queryInteger(`SELECT sum(balance) FROM wallets`))
 	u.waitForShadowCleanup()

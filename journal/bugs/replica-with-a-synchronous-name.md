@@ -6,8 +6,10 @@
 
 **Fix.** The exemption is gone. While a name has surplus senders, the position that the member reports in its own probe counts too, which ends that stall. A server that has seen a surplus sender counts the name only while a listed node streams under it.
 
+A tester stalled the member until its sender had timed out. It still reported that it streamed, so the clone counted in full. Now a shared name counts only for the member's reported position, until the member has received WAL from after the last surplus sender.
+
 Not fixed: a server that never saw both senders. It cannot tell a clone from a member that only it cannot reach. Requiring an answer from every synchronous standby would take the majority from installations whose `database_url` or firewall omits the standbys.
 
-**Cost.** While a name has surplus senders, a confirmation can wait for the next probe, up to 200 ms. Not measured.
+**Cost.** While a name has surplus senders, each confirmation that needs it waits for the next probe, up to 200 ms. Not measured.
 
 **Tests.** `TestOutsideReplicaWithASynchronousNameDoesNotCount`. `TestNewServerDoesNotCountAReplicaWithTheNameOfAStoppedStandby` is expected to fail.

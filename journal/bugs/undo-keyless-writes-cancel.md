@@ -4,8 +4,8 @@
 
 **Cause.** Counters are summed over the rows that are otherwise equal.
 
-**Fix.** If the table has several such rows, their versions must cancel exactly.
+**Fix.** If the table has several such rows, their versions must cancel exactly. A first attempt ignored every time column there, and a tester showed that it refused a later increment in a table of daily totals.
 
-**Cost.** That check reads the whole table, and refuses after a later increment of such a row.
+**Cost.** After a later increment of a written row, the check reads the whole table once, which a large and busy one may not allow. It refuses if that row has an equal one. The first attempt read the table in every undo, six times.
 
 **Tests.** `TestUndoWithoutAKeyDoesNotCancelWritesOfTwoRows`.

@@ -6,6 +6,6 @@
 
 **Fix.** This was the rule's third bug, so it is an allowlist now: that assignment is made only if the trigger uses `NEW` as a whole for nothing but `RETURN NEW` and a comparison with `OLD`.
 
-**Cost.** Beside a trigger that skips unchanged rows by comparing documents, the undo of a delete needs `pgland:accept`.
+**Cost.** Beside a trigger that sets the time only if another column has changed, or that compares rows in another way, the undo of a delete or of an assigned `now()` needs `pgland:accept`.
 
 **Tests.** `TestUndoRefusesATimeThatATriggerReplacesOnlyIfAssigned`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
@@ -23,18 +24,23 @@ type Fingerprint struct {
 	Checksum   uint32 `json:"checksum"`
 }
 
-// ComputeFingerprint returns the zero value if l has no byte before end.
+// ComputeFingerprint returns the zero value if l has only zeros before end.
 func (l *Log) ComputeFingerprint(end LSN) (Fingerprint, error) {
 	logEnd, _ := l.GetEnd()
 	end = min(end, logEnd.LSN)
 	timeline, _ := l.History.findTimeline(end - 1)
-	start := max(end-PageSize, l.GetStart(), timeline.Begin)
-	if start >= end {
-		return Fingerprint{}, nil
+	// Zeros follow a segment switch in every history.
+	for minStart := max(l.GetStart(), timeline.Begin); end > minStart; end = getPageStart(end - 1) {
+		start := max(end-PageSize, minStart)
+		data := make([]byte, end-start)
+		if err := l.read(data, start); err != nil {
+			return Fingerprint{}, err
+		}
+		if slices.ContainsFunc(data, func(value byte) bool { return value != 0 }) {
+			return Fingerprint{TimelineID: timeline.ID, Start: start, End: end, Checksum: crc32.Checksum(data, castagnoli)}, nil
+		}
 	}
-	data := make([]byte, end-start)
-	err := l.read(data, start)
-	return Fingerprint{TimelineID: timeline.ID, Start: start, End: end, Checksum: crc32.Checksum(data, castagnoli)}, err
+	return Fingerprint{}, nil
 }
 
 // DiffersFrom reports whether the server at config has other bytes. Its history must contain f.End.

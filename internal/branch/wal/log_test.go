@@ -46,3 +46,18 @@ func TestReplayEndAtADamagedLengthIsAnError(t *testing.T) {
 		require.Error(t, log.CheckReplayEnd(secondStart, end))
 	})
 }
+
+func TestFingerprintCoversTheRecordsBeforeASegmentSwitch(t *testing.T) {
+	t.Parallel()
+	var fingerprints []Fingerprint
+	for _, record := range []string{"first history", "other history"} {
+		log, err := NewLog(filepath.Join(t.TempDir(), "wal"), parseHistory(t, 1, ""), testLayout, Position{LSN: LSN(testLayout)})
+		require.NoError(t, err)
+		require.NoError(t, log.append(append([]byte(record), make([]byte, int(testLayout)-len(record))...), time.Now()))
+		fingerprint, err := log.ComputeFingerprint(2 * LSN(testLayout))
+		require.NoError(t, err)
+		fingerprints = append(fingerprints, fingerprint)
+		log.Close()
+	}
+	require.NotEqual(t, fingerprints[0], fingerprints[1])
+}

@@ -256,3 +256,17 @@ func TestInstallIsRepeatedAfterAConcurrentChangeOfItsLogin(t *testing.T) {
 		require.NoError(t, pgtest.ReceiveValue(t, result), statement)
 	}
 }
+
+func TestUninstallContinuesAfterAConcurrentDropOfARole(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0).Primary
+	installtest.InstallInto(t, node.Database, "")
+	other := node.Connect(t)
+	pgtest.Execute(t, other, `CREATE ROLE pgland_dump_other`)
+	pgtest.Execute(t, other, `BEGIN; DROP ROLE pgland_dump_other`)
+	result := startCall(func() error { return install.Uninstall(t.Context(), node.URL, false) })
+	pgtest.WaitUntilTrue(t, node.Connect(t), `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%pgland_dump_other%')`)
+	pgtest.Execute(t, other, `COMMIT`)
+	require.NoError(t, pgtest.ReceiveValue(t, result))
+	require.True(t, pgtest.QueryValue[bool](t, other, `SELECT to_regrole('pgland') IS NULL`))
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -50,10 +51,11 @@ func retryLockFailures(ctx context.Context, connection *pgx.Conn, table string, 
 	}
 }
 
-// isSharedCatalogConflict reports whether err can mean that a session in another database has created or altered the same role.
+// isSharedCatalogConflict reports whether err can mean that a session in another database has created, altered or dropped the same role.
 func isSharedCatalogConflict(err error) bool {
 	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-	return isServerError && (serverError.Message == "tuple concurrently updated" || // PostgreSQL does not translate this.
+	return isServerError && (strings.HasPrefix(serverError.Message, "tuple concurrently ") || // PostgreSQL does not translate these two.
+		strings.HasPrefix(serverError.Message, "could not find tuple for role") ||
 		serverError.Code == pgerrcode.UniqueViolation && slices.Contains([]string{"pg_authid", "pg_auth_members", "pg_db_role_setting"}, serverError.TableName))
 }
 

@@ -145,7 +145,8 @@ func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 		return err
 	}
 	for _, login := range logins {
-		if _, err := connection.Exec(ctx, fmt.Sprintf(`REVOKE ALL ON DATABASE %s FROM %s`, database, login)); err != nil {
+		if _, err := connection.Exec(ctx, fmt.Sprintf(`REVOKE ALL ON DATABASE %s FROM %s`, database, login)); err != nil &&
+			sqlstate.GetCode(err) != pgerrcode.UndefinedObject { // The removal from another database can drop a role meanwhile.
 			return fmt.Errorf("revoke the access of role %s: %w", login, err)
 		}
 		// A session of a dropped role would go on without privileges, also after the next installation.
@@ -153,8 +154,8 @@ func dropLogins(ctx context.Context, connection *pgx.Conn) error {
 			WHERE datname = current_database() AND quote_ident(usename) = $1`, login); err != nil {
 			return fmt.Errorf("end the sessions of role %s: %w", login, err)
 		}
-		_, err := connection.Exec(ctx, `DROP ROLE `+login)
-		if err != nil && sqlstate.GetCode(err) != pgerrcode.DependentObjectsStillExist {
+		_, err := connection.Exec(ctx, `DROP ROLE IF EXISTS `+login)
+		if err != nil && sqlstate.GetCode(err) != pgerrcode.DependentObjectsStillExist && sqlstate.GetCode(err) != pgerrcode.UndefinedObject && !isSharedCatalogConflict(err) {
 			return fmt.Errorf("drop role %s: %w", login, err)
 		}
 	}

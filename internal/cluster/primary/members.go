@@ -52,15 +52,24 @@ func (p *Pool) getListedNodes() listedNodes {
 	return nodes
 }
 
-// discountUnlistedSenders lowers the FlushLSN of a name that other replicas share with listed nodes to a position that one of those nodes has.
+// discountUnlistedSenders lowers the FlushLSN of a name that other replicas share with listed nodes to a position that one of those nodes has reported.
+//
+// A node that reports to stream can have lost its sender. So a name stays shared until its node has received WAL that was written after the surplus had ended.
 func (q Quorum) discountUnlistedSenders(nodes listedNodes) {
 	for index, standby := range q.Standbys {
 		listedCount := nodes.streamingCounts[standby.Name]
-		if listedCount > 0 && listedCount < len(standby.SenderLSNs) {
-			nodes.sharedNames.Store(standby.Name, true)
-			slices.Sort(standby.SenderLSNs)
-			q.Standbys[index].FlushLSN = max(standby.SenderLSNs[listedCount-1], min(standby.FlushLSN, nodes.receivedLSNs[standby.Name]))
+		surplusEnd, isShared := nodes.sharedNames.Load(standby.Name)
+		switch {
+		case listedCount > 0 && listedCount < len(standby.SenderLSNs):
+			nodes.sharedNames.Store(standby.Name, LSN(0))
+		case !isShared:
+			continue
+		case surplusEnd == LSN(0) || listedCount == 0:
+			nodes.sharedNames.Store(standby.Name, q.FlushLSN)
+		case nodes.receivedLSNs[standby.Name] > surplusEnd.(LSN): //nolint:forcetypeassert // The map has only this type.
+			nodes.sharedNames.CompareAndDelete(standby.Name, surplusEnd)
 		}
+		q.Standbys[index].FlushLSN = min(standby.FlushLSN, nodes.receivedLSNs[standby.Name])
 	}
 	slices.SortStableFunc(q.Standbys, func(left, right Standby) int { return cmp.Compare(right.FlushLSN, left.FlushLSN) })
 }

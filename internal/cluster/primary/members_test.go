@@ -132,6 +132,20 @@ func TestOutsideReplicaWithASynchronousNameDoesNotCount(t *testing.T) {
 	assert.Error(t, confirmBesideStoppedReceiver(member, time.Second))
 	assert.NoError(t, confirmBesideStoppedReceiver(outside, waitTimeout), "that sender equals a dead connection of the member")
 
+	// After wal_sender_timeout, a stalled member has no sender, and still reports that it streams.
+	receiverID := pgtest.QueryValue[int](t, member.Connect(t), `SELECT pid FROM pg_stat_wal_receiver`)
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
+	cluster.Primary.Exec(t, `SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 AND bool_and(state = 'streaming') FROM pg_stat_replication`)
+	for range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		assert.Error(t, confirmOnce(ctx, pool))
+		cancel()
+	}
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGCONT))
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 2 FROM pg_stat_replication WHERE state = 'streaming'`)
+	waitForConfirmation(t, pool)
+
 	member.Kill(t)
 	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication`)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {

@@ -51,6 +51,7 @@ type Pool struct {
 	cipher     atomic.Pointer[encryption.Cipher]
 	freshness  freshness
 	// sharedNames has as keys the application_name values that have had more WAL senders than listed nodes.
+	// Each value is the LSN at which that ended, or 0.
 	sharedNames sync.Map
 	// findRestoreCause is nil if the Pool may use a restored database.
 	findRestoreCause restoreCauseFinder

@@ -54,14 +54,14 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 		}
 	}
 	query := t.formatMultisetQuery(slices.Concat(undoSets, landingSets), t.storedColumns, summed)
-	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
 	if len(summed) > 0 {
-		query += "\nUNION ALL\n" + t.formatMultisetQuery(t.selectAmbiguousRows(slices.Concat(undoSets, landingSets), compared), t.storedColumns, nil)
+		query += "\nUNION ALL\n" + t.formatAmbiguityQuery(slices.Concat(undoSets, landingSets), summed)
 	}
 	if !t.hasAddedColumns() {
 		return query
 	}
 	// An added column has no stored values, so it is compared only in the rows that the landing did not write.
+	compared := filterColumns(t.storedColumns, func(column string) bool { return !t.isTime(column) && !slices.Contains(summed, column) })
 	var conditions []string
 	for _, rows := range landingSets {
 		conditions = append(conditions, fmt.Sprintf("NOT EXISTS (SELECT FROM %s WHERE %s = %s)", rows.source, t.formatRowText(compared, rows.valueFormat), t.formatRowText(compared, "t.{column}")))
@@ -73,13 +73,20 @@ func (f *fileWriter) buildKeylessCancellationQuery(t *table, changes []*change) 
 	return query + "\nUNION ALL\n" + t.formatMultisetQuery(undoSets, t.listUngeneratedColumns(), nil)
 }
 
-// selectAmbiguousRows restricts sets to the rows whose columns equal those of several rows of t. A sum cannot tell which of them was written.
-func (t *table) selectAmbiguousRows(sets []rowSet, columns []string) []rowSet {
-	for index, rows := range sets {
-		sets[index].source += fmt.Sprintf(" WHERE %s IN (SELECT %s FROM %s t GROUP BY 1 HAVING count(*) > 1)",
-			t.formatRowText(columns, rows.valueFormat), t.formatRowText(columns, "t.{column}"), t.formatTarget())
+// formatAmbiguityQuery finds the row versions that do not cancel exactly, and equal several rows of t in all columns that are neither
+// summed nor masked. A sum cannot tell which of those was written. It reads t only if a version does not cancel.
+func (t *table) formatAmbiguityQuery(sets []rowSet, summed []string) string {
+	columns := filterColumns(t.storedColumns, func(column string) bool {
+		return !slices.Contains(summed, column) && !slices.ContainsFunc(sets, func(rows rowSet) bool { return rows.masks[column] != "" })
+	})
+	var terms []string
+	for _, rows := range sets {
+		terms = append(terms, fmt.Sprintf("SELECT %s AS content, %s AS identity, %d AS weight FROM %s",
+			t.formatMaskedRow(t.storedColumns, rows.valueFormat, rows.masks), t.formatRowText(columns, rows.valueFormat), rows.weight, rows.source))
 	}
-	return sets
+	return fmt.Sprintf("%s FROM (\n  %s) terms\nGROUP BY content HAVING CASE WHEN sum(weight) <> 0 THEN min(identity) IN (SELECT %s FROM %s t GROUP BY 1 HAVING count(*) > 1) END",
+		t.formatFailingRow("content", "NULL", "'has a write in only one of the landing and the undo'"), strings.Join(terms, "\n  UNION ALL "),
+		t.formatRowText(columns, "t.{column}"), t.formatTarget())
 }
 
 // writeLandingSets writes the columns of the row versions that changes replaced, and of those that they created.

@@ -52,3 +52,15 @@ func TestUndoWithoutAKeyDoesNotCancelWritesOfTwoRows(t *testing.T) {
 		},
 	})
 }
+
+func TestUndoWithoutAKeyKeepsALaterIncrementOfOneDay(t *testing.T) {
+	runUndoCases(t, map[string]undoCase{
+		"rows that differ only in a date": {
+			schema: `CREATE TABLE payments (id int PRIMARY KEY); CREATE TABLE totals (day date, total int); INSERT INTO totals VALUES ('2020-01-01', 10), ('2020-01-02', 50);
+				CREATE FUNCTION count_payment() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				  UPDATE totals SET total = total + CASE TG_OP WHEN 'INSERT' THEN 1 ELSE -1 END WHERE day = '2020-01-01'; RETURN NULL; END $$;
+				CREATE TRIGGER count_payment AFTER INSERT OR DELETE ON payments FOR EACH ROW EXECUTE FUNCTION count_payment()`,
+			change: `INSERT INTO payments VALUES (1)`, later: `INSERT INTO payments VALUES (2)`, query: `SELECT sum(total)::text FROM totals`, expected: "61",
+		},
+	})
+}

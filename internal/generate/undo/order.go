@@ -2,7 +2,6 @@ package undo
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -69,14 +68,21 @@ type valueIndex struct {
 	adders       map[version]*node
 	removers     map[version]*node
 	isIndexed    map[version]bool
-	// similarInserts has the inserts into the parent of a foreign key, by the result of normalizeKey.
-	similarInserts map[*foreignKey]map[string]*node
+	// ignoresSpelling makes values match by normalizeValue. A wrong match only orders two statements.
+	ignoresSpelling bool
+}
+
+func newValueIndex(nodesByTable map[*table][]*node) valueIndex {
+	return valueIndex{nodesByTable: nodesByTable, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{}}
 }
 
 // findNodes looks for the values that row has in rowColumns among the columns of target.
 func (v *valueIndex) findNodes(target *table, columns []string, row model.Row, rowColumns []string) (adder, remover *node) {
 	getKey := func(row model.Row, rowColumns []string) (version, bool) {
 		values, hasValues := rowlog.GetValues(row, rowColumns)
+		for index := 0; v.ignoresSpelling && index < len(values); index++ {
+			values[index] = normalizeValue(values[index])
+		}
 		return version{target.QualifiedName, rowlog.FormatKey(columns, values)}, hasValues
 	}
 	columnsKey := version{target.QualifiedName, rowlog.FormatKey(columns, columns)}
@@ -95,41 +101,17 @@ func (v *valueIndex) findNodes(target *table, columns []string, row model.Row, r
 	return v.adders[key], v.removers[key]
 }
 
-// findSimilarInsert returns the insert of a row that row can reference through key although their texts differ, or nil.
-// A wrong match only orders two statements.
-func (v *valueIndex) findSimilarInsert(key *foreignKey, row model.Row) *node {
-	if v.similarInserts[key] == nil {
-		v.similarInserts[key] = map[string]*node{}
-		for _, n := range v.nodesByTable[key.parent] {
-			if normalized := normalizeKey(n.original, key.ReferencedColumns); normalized != "" && n.getOperation() == model.OperationInsert {
-				v.similarInserts[key][normalized] = n
-			}
-		}
+// normalizeValue removes letter case, padding, a UTC offset, a time of midnight and a fraction's trailing zeros.
+func normalizeValue(value string) string {
+	value = strings.TrimSuffix(strings.TrimRight(strings.ToLower(value), " "), "+00")
+	if strings.Contains(value, ".") {
+		return strings.TrimSuffix(strings.TrimRight(value, "0"), ".")
 	}
-	return v.similarInserts[key][normalizeKey(row, key.Columns)]
-}
-
-// normalizeKey removes letter case, padding, a UTC offset and a fraction's trailing zeros from the columns of row. It returns "" if one is NULL.
-func normalizeKey(row model.Row, columns []string) string {
-	values, hasValues := rowlog.GetValues(row, columns)
-	if !hasValues {
-		return ""
-	}
-	for index, value := range values {
-		value = strings.TrimSuffix(strings.TrimRight(strings.ToLower(value), " "), "+00")
-		if strings.Contains(value, ".") {
-			value = strings.TrimSuffix(strings.TrimRight(value, "0"), ".")
-		}
-		values[index] = value
-	}
-	return fmt.Sprintf("%q", values)
+	return strings.TrimSuffix(value, " 00:00:00")
 }
 
 func indexChanges(changes []*change) (nodes []*node, index valueIndex) {
-	index = valueIndex{
-		nodesByTable: map[*table][]*node{}, adders: map[version]*node{}, removers: map[version]*node{}, isIndexed: map[version]bool{},
-		similarInserts: map[*foreignKey]map[string]*node{},
-	}
+	index = newValueIndex(map[*table][]*node{})
 	for _, change := range changes {
 		n := &node{change: change}
 		nodes = append(nodes, n)
@@ -148,9 +130,6 @@ func buildGraph(changes []*change) []*node {
 			}
 			parentAdder, _ := index.findNodes(key.parent, key.ReferencedColumns, n.original, key.Columns)
 			_, parentRemover := index.findNodes(key.parent, key.ReferencedColumns, n.landed, key.Columns)
-			if parentAdder == nil && n.original != nil {
-				parentAdder = index.findSimilarInsert(key, n.original)
-			}
 			addEdge(parentAdder, n)
 			if parentRemover != parentAdder {
 				addEdge(n, parentRemover)
@@ -172,10 +151,49 @@ func buildGraph(changes []*change) []*node {
 	return nodes
 }
 
+// addSimilarReferences orders the changes whose reference has no exact match by a key that can equal it with another text, as under citext.
+func addSimilarReferences(nodes []*node) {
+	nodesByTable := map[*table][]*node{}
+	for _, n := range nodes {
+		nodesByTable[n.table] = append(nodesByTable[n.table], n)
+	}
+	exact := newValueIndex(nodesByTable)
+	similar := newValueIndex(nodesByTable)
+	similar.ignoresSpelling = true
+	for _, n := range nodes {
+		for _, key := range n.table.foreignKeys {
+			if !n.changesAny(key.Columns) || nodesByTable[key.parent] == nil {
+				continue
+			}
+			exactAdder, _ := exact.findNodes(key.parent, key.ReferencedColumns, n.original, key.Columns)
+			_, exactRemover := exact.findNodes(key.parent, key.ReferencedColumns, n.landed, key.Columns)
+			adder, _ := similar.findNodes(key.parent, key.ReferencedColumns, n.original, key.Columns)
+			_, remover := similar.findNodes(key.parent, key.ReferencedColumns, n.landed, key.Columns)
+			if exactAdder == nil && adder != remover {
+				addEdge(adder, n)
+			}
+			if exactRemover == nil && adder != remover {
+				addEdge(n, remover)
+			}
+		}
+	}
+}
+
 // orderSteps returns statements that make changes without violating a constraint in
 // between. If that is impossible, hasCycle is true, and constraints must be deferred.
 func orderSteps(changes []*change) (steps []step, hasCycle bool) {
 	nodes := buildGraph(changes)
+	addSimilarReferences(nodes)
+	if steps, hasCycle = scheduleNodes(nodes); !hasCycle {
+		return steps, false
+	}
+	for _, current := range changes {
+		current.cascadedColumns = nil
+	}
+	return scheduleNodes(buildGraph(changes))
+}
+
+func scheduleNodes(nodes []*node) (steps []step, hasCycle bool) {
 	ready := map[group][]*node{}
 	schedule := func(n *node) {
 		if !n.isScheduled {

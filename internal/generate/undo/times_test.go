@@ -171,3 +171,15 @@ func TestUndoRefusesATimeThatATriggerReplacesOnlyIfAssigned(t *testing.T) {
 		"UPDATE OF the column": buildInvoiceCase(`UPDATE OF paid_at`, `NEW.paid_at := now()`, update),
 	})
 }
+
+func TestUndoLandsBesideATriggerThatComparesWholeRows(t *testing.T) {
+	cases := map[string]undoCase{}
+	for _, condition := range []string{
+		`to_jsonb(NEW) - 'paid_at' IS DISTINCT FROM to_jsonb(OLD) - 'paid_at' OR NEW.id = 1`, `to_jsonb(NEW) <> to_jsonb(OLD)`, `NEW::text <> OLD::text`, `(NEW) IS DISTINCT FROM (OLD)`,
+	} {
+		cases[condition] = buildInvoiceCase(`UPDATE`, `IF `+condition+` THEN NEW.paid_at := now(); END IF`, undoCase{
+			change: `UPDATE invoices SET note = 'x', paid_at = now() WHERE id = 1`, query: `SELECT note FROM invoices WHERE id = 1`,
+		})
+	}
+	runUndoCases(t, cases)
+}

@@ -3,6 +3,7 @@ package undo
 // This file finds from the tokens of a BEFORE UPDATE row trigger whether it can assign or read a column.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -65,14 +66,14 @@ func (t *trigger) canAssignColumn(column string) bool {
 // canReadColumn is false only if t names column nowhere but as the target of an assignment, and passes NEW to nothing.
 func (t *trigger) canReadColumn(column string) bool {
 	column = strings.ToLower(column)
-	if words, isComplete := scanWords(t.Definition); !isComplete || slices.Contains(words, column) || canExamineNewRow(words) {
+	if words, isComplete := scanWords(t.Definition); !isComplete || slices.Contains(words, column) || canExamineNewRow(words, column) {
 		return true
 	}
 	if t.isModDateTime() {
 		return false
 	}
 	words, isComplete := scanWords(t.Body)
-	if t.Language != "plpgsql" || !isComplete || canExamineNewRow(words) {
+	if t.Language != "plpgsql" || !isComplete || canExamineNewRow(words, column) {
 		return true
 	}
 	for index, word := range words {
@@ -84,11 +85,17 @@ func (t *trigger) canReadColumn(column string) bool {
 }
 
 // canExamineNewRow reports whether words use NEW as a whole, other than to return it or to compare it with OLD, which cannot tell which column differs.
-func canExamineNewRow(words []string) bool {
+func canExamineNewRow(words []string, column string) bool {
 	text := " " + strings.Join(words, " ") + " "
-	for _, row := range []string{"new", "old"} {
-		text = strings.NewReplacer(" row ( "+row+" . * ) ", " "+row+" ", " "+row+" . * ", " "+row+" ").Replace(text)
+	for _, row := range []string{" new ", " old "} {
+		for _, form := range []string{" row (%s. * ) ", "%s. * ", " to_jsonb (%s) ", "%s:: text "} {
+			text = strings.ReplaceAll(text, fmt.Sprintf(form, row), row)
+		}
+		for _, word := range []string{" if", " return", " from"} {
+			text = strings.ReplaceAll(text, word+" ("+row+") ", word+row)
+		}
 	}
+	text = strings.ReplaceAll(text, " new - '"+column+"' ", " ") // That document lacks the column.
 	text = strings.ReplaceAll(text, " return new ; ", " ; ")
 	for _, operator := range []string{"is distinct from", "is not distinct from", "=", "<>", "!=", "*=", "*<>"} {
 		text = strings.NewReplacer(" new "+operator+" old ", " ", " old "+operator+" new ", " ").Replace(text)

@@ -46,6 +46,8 @@ type columnRead struct {
 	isCopy bool
 	// isUnqualified is true if column can also be the name of a whole row.
 	isUnqualified bool
+	// isRowUse is true if such a row is not only passed on.
+	isRowUse bool
 	// changeTestFunction is the trigger function, if the reference only compares NEW with OLD.
 	changeTestFunction string
 }
@@ -59,6 +61,11 @@ func (u *clockUse) addClockReading(scope clockScope) {
 
 // addValue adds an expression whose value scope.target gets.
 func (u *clockUse) addValue(value *pg.Node, scope clockScope) {
+	u.markRowCopies(value)
+	isTriggersOwnRow := scope.rowRelation != "" && scope.rowRelation == scope.target.relation && u.modificationTimes[scope.function] != nil
+	if !isTriggersOwnRow && !isPlainClockReading(value) && value.GetSetToDefault() == nil {
+		u.suppliedColumns[scope.target] = true
+	}
 	if reference := value.GetColumnRef(); reference != nil {
 		u.addReference(reference, scope, true)
 	} else {
@@ -79,6 +86,10 @@ func (u *clockUse) addReference(reference *pg.ColumnRef, scope clockScope, isCop
 		u.addClockReading(scope)
 		return
 	}
+	if scope.rowRelation != "" && read.isUnqualified && u.rowNames[read.column] && scope.target != (storedTime{}) { // A variable can hold NEW.
+		u.reads[columnRead{relation: scope.rowRelation, column: anyName, target: scope.target, isCopy: true}] = true
+	}
+	u.addRowUse(reference, read)
 	// A star passes its columns on, and any use names them.
 	read.isCopy = read.isCopy || read.column == anyName
 	u.reads[read] = true
@@ -92,15 +103,21 @@ func (u *clockUse) addExpression(node any, scope clockScope) bool {
 	case *pg.NullTest:
 		return node.Arg.GetColumnRef() != nil
 	case *pg.A_Expr:
-		if u.addChangeTest(node, scope) {
+		if u.addChangeTest(node, scope) || u.addDocumentField(node, scope) {
 			return true
 		}
-		u.addRowUses(node, scope)
 		u.addIndirectCalls(node.Name)
 	case *pg.SubLink:
 		u.addIndirectCalls(node.OperName)
+		if node.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
+			u.markComparedReferences(node.Subselect.GetSelectStmt().GetTargetList())
+		}
 	case *pg.TypeCast:
 		u.addIndirectCalls(node.TypeName.GetNames())
+	case *pg.ResTarget:
+		if syntax.IsStar(node.Val) { // Its columns keep their names.
+			u.copiedReferences[node.Val.GetColumnRef()] = true
+		}
 	case *pg.Alias:
 		u.rowNames[node.Aliasname] = true
 	case *pg.A_Indirection:
@@ -158,8 +175,10 @@ func (u *clockUse) addCall(node any, scope clockScope) {
 		if slices.Contains(clockFunctions, name) {
 			u.addClockReading(scope)
 		}
-		if !slices.Contains(serializingFunctions, name) {
-			u.addRowUses(node, scope)
+		if name == "pg_notify" || name == "count" && !node.AggDistinct {
+			for _, argument := range node.Args {
+				u.markRowCopies(argument)
+			}
 		}
 		u.addFunction(name, "")
 		u.addIndirectCalls(node.Funcname)
@@ -200,10 +219,20 @@ func (u *clockUse) addProcedure(procedure *syntax.Procedure, parseError error, s
 		if value := getOnlyValue(fragment.Node); isField && scope.rowRelation != "" && value != nil {
 			u.addValue(value, scope.withTarget(storedTime{scope.rowRelation, column}))
 		} else {
-			if fragment.Target != "" || len(fragment.IntoTargets) > 0 {
-				u.addRowUses(fragment.Node, scope)
-			}
+			u.markAssignedRows(fragment, scope)
 			u.addTree(fragment.Node, scope)
+		}
+	}
+}
+
+// markAssignedRows marks the rows that fragment passes to a variable, which then denotes a row too, or that a trigger returns.
+func (u *clockUse) markAssignedRows(fragment syntax.Fragment, scope clockScope) {
+	targets := slices.DeleteFunc(append([]string{fragment.Target}, fragment.IntoTargets...), func(target string) bool { return target == "" })
+	isReturnedRow := fragment.IsReturn && scope.rowRelation != ""
+	hasField := slices.ContainsFunc(targets, func(target string) bool { return strings.Contains(target, ".") })
+	if (len(targets) > 0 && !hasField || isReturnedRow) && u.markOutputCopies(fragment.Node.GetSelectStmt()) {
+		for _, target := range targets {
+			u.rowNames[target] = true
 		}
 	}
 }

@@ -22,6 +22,10 @@ type clockUse struct {
 	clockVariables map[[2]string]bool
 	// rowNames has the relations, aliases and variables whose name can denote a whole row.
 	rowNames map[string]bool
+	// suppliedColumns get a value other than the clock from a SET clause or from VALUES.
+	suppliedColumns map[storedTime]bool
+	// A whole row is only passed on if its reference is in copiedReferences, and not in comparedReferences.
+	copiedReferences, comparedReferences map[*pg.ColumnRef]bool
 	// modificationTimes has the result of listModificationTimes for each trigger function.
 	modificationTimes map[string][]string
 	isVisited         map[clockVisit]bool
@@ -49,6 +53,7 @@ func (s *Schema) findClockUse(entry *Entry) *clockUse {
 		schema: s, stores: map[clockStore]bool{}, reads: map[columnRead]bool{}, isVisited: map[clockVisit]bool{},
 		readRelations: map[string]bool{}, writtenRelations: map[string]bool{}, clockVariables: map[[2]string]bool{},
 		rowNames: map[string]bool{}, modificationTimes: map[string][]string{},
+		suppliedColumns: map[storedTime]bool{}, copiedReferences: map[*pg.ColumnRef]bool{}, comparedReferences: map[*pg.ColumnRef]bool{},
 	}
 	root := parseEntry(entry)
 	if query := root.GetSelectStmt(); query != nil && !usesSelectList(query) {
@@ -113,6 +118,9 @@ func (u *clockUse) addTree(root any, scope clockScope) {
 func (u *clockUse) addStatement(node any, scope clockScope) bool {
 	switch node := node.(type) {
 	case *pg.SelectStmt:
+		if comparesRows(node) {
+			u.markComparedReferences(node)
+		}
 		u.addTree(node.WhereClause, scope.asCondition())
 		node.WhereClause = nil
 	case *pg.InsertStmt:
@@ -185,6 +193,7 @@ func (u *clockUse) addInsert(insert *pg.InsertStmt, scope clockScope) {
 		}
 	}
 	if rows == nil {
+		u.markOutputCopies(insert.SelectStmt.GetSelectStmt())
 		u.addTree(insert.SelectStmt, scope.withTarget(storedTime{relation, anyName}))
 	}
 	if insert.OnConflictClause != nil {
@@ -288,7 +297,6 @@ func (u *clockUse) addTrigger(relation string, trigger *pg.CreateTrigStmt, event
 	if trigger.TransitionRels != nil {
 		u.readRelations[relation] = true
 	}
-	u.addFunction(name, relation)
 	definitions := u.schema.code[codeKey{codeFunction, name}]
 	if translation := syntax.TranslateContribTrigger(name, syntax.GetNames(trigger.Args)); translation != "" {
 		u.addDefinition(translation, scope)
@@ -296,6 +304,10 @@ func (u *clockUse) addTrigger(relation string, trigger *pg.CreateTrigStmt, event
 	} else if len(definitions) == 1 {
 		u.modificationTimes[name] = listModificationTimes(definitions[0].sql)
 	}
+	if trigger.Columns != nil || !testsOnlyChanges([]*pg.Node{trigger.WhenClause}, u.modificationTimes[name]) {
+		u.modificationTimes[name] = nil
+	}
+	u.addFunction(name, relation)
 	if name == "suppress_redundant_updates_trigger" {
 		u.reads[columnRead{relation: relation, column: anyName, isCondition: true, changeTestFunction: name}] = true
 	}

@@ -23,10 +23,12 @@ type clockHistory struct {
 	open, committed map[storedTime]int
 	// outdated has those of committed after which another transaction has read the clock.
 	outdated map[storedTime]int
+	// supplied has the columns to which a statement assigned something other than the clock, which a trigger may keep.
+	supplied map[storedTime]int
 }
 
 func newClockHistory() clockHistory {
-	return clockHistory{open: map[storedTime]int{}, committed: map[storedTime]int{}, outdated: map[storedTime]int{}}
+	return clockHistory{open: map[storedTime]int{}, committed: map[storedTime]int{}, outdated: map[storedTime]int{}, supplied: map[storedTime]int{}}
 }
 
 // addEntry returns an error if entry, which the file has, can use an outdated time.
@@ -37,12 +39,15 @@ func (h *clockHistory) addEntry(entry *Entry, schema *Schema) error {
 	}
 	var err error
 	for _, stored := range slices.SortedFunc(maps.Keys(h.outdated), func(first, second storedTime) int { return strings.Compare(first.String(), second.String()) }) {
-		if err == nil && use.usesTime(stored, h.outdated) {
+		if err == nil && use.usesTime(stored, h) {
 			err = fmt.Errorf("it can use a time that statement %d stored in %s, and a later transaction has read the clock, but the file is one transaction "+
 				"with one now(); repeat the work in one transaction on a new branch", h.outdated[stored], stored)
 		}
 	}
 	if entry.IsCommittedWrite() {
+		for target := range use.suppliedColumns {
+			use.addStoredTime(h.supplied, target, entry.Number)
+		}
 		for store := range use.stores {
 			use.addStoredTime(h.open, store.target, entry.Number)
 		}
@@ -110,7 +115,7 @@ func (u *clockUse) readsRelation(relation string) bool {
 }
 
 func (u *clockUse) canRead(read columnRead, stored storedTime) bool {
-	if read.isUnqualified && u.rowNames[read.column] && !isTriggerRow(read.column) {
+	if read.isUnqualified && u.canBeRow(read.column) && !isTriggerRow(read.column) {
 		read.column = anyName
 	}
 	if read.relation != "" {
@@ -120,13 +125,17 @@ func (u *clockUse) canRead(read columnRead, stored storedTime) bool {
 }
 
 // usesTime reports whether the statement can compute or decide something from an earlier statement's time in stored.
-func (u *clockUse) usesTime(stored storedTime, outdated map[storedTime]int) bool {
+func (u *clockUse) usesTime(stored storedTime, history *clockHistory) bool {
 	for read := range u.reads {
+		if read.isRowUse && read.column != anyName && !u.canBeRow(read.column) {
+			continue
+		}
+		read.isUnqualified = read.isRowUse
 		if read.isCopy || !u.readsRelation(stored.relation) || !u.canRead(read, stored) {
 			continue
 		}
 		if read.changeTestFunction != "" && read.column == anyName {
-			if u.isRowChangeHarmless(read.changeTestFunction, stored, outdated) {
+			if u.isRowChangeHarmless(read.changeTestFunction, stored, history) {
 				continue
 			}
 			read.column = stored.column
