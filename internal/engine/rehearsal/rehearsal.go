@@ -257,10 +257,7 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
 	}
-	if err := program.Overwrites.FindEmptyColumns(ctx, connection, baseline, outcome.Result.CountWrites()); err != nil {
-		return nil, err
-	}
-	if err := outcome.Overwrites.AddKeys(ctx, connection, baseline, executed, outcome.Result.CountWrites()); err != nil {
+	if err := rehearsal.completeBaseline(ctx, connection); err != nil {
 		return nil, err
 	}
 	for _, inspect := range hooks.Inspectors {
@@ -279,6 +276,16 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		err = hooks.Replay(rehearsal, replay)
 	}
 	return rehearsal, err
+}
+
+// completeBaseline adds to r.Evidence.Baseline what the overwrite rule needs to know about the rows that r did not write.
+func (r *Rehearsal) completeBaseline(ctx context.Context, connection *pgx.Conn) error {
+	writeCount := r.Result.CountWrites()
+	err := r.Program.Overwrites.FindEmptyColumns(ctx, connection, r.Evidence.Baseline, writeCount)
+	if err != nil {
+		return err
+	}
+	return r.outcome.Overwrites.AddKeys(ctx, connection, r.Evidence.Baseline, r.Evidence.Footprint, writeCount)
 }
 
 func getMinTypedRowCount() int {
