@@ -166,6 +166,7 @@ func TestCheckThatFailsForManyRowsIsRefusedAsFailed(t *testing.T) {
 	f.write(`INSERT INTO stock SELECT generate_series(1, 500000), -1`)
 	f.warm()
 	f.lander.Fences.Limits.FenceTimeout = 150 * time.Millisecond
+	f.startTraffic(`UPDATE accounts SET balance = balance + 1 WHERE id = 90`)
 	var err error
 	for range 10 { // Any fence can time out on a busy machine.
 		err = f.attemptOnce(request)
