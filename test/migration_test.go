@@ -205,6 +205,14 @@ UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AN
 	h.execute("INSERT INTO wallets (id, level) VALUES (-1, 'low')")
 	h.startServer(h.Servers[0])
 	h.landWithReason(id, model.ReasonOverwrite)
+	id = h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD grade text DEFAULT 'low';\nUPDATE wallets SET grade = 'high' WHERE id <= 100;").ID
+	h.restartServer("schema_step_after_commit=kill")
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForFailpoint()
+	h.execute("INSERT INTO wallets (id, grade) VALUES (-2, 'chosen')")
+	h.startServer(h.Servers[0])
+	h.landWithReason(id, model.ReasonOverwrite)
 	id = h.rehearseAfter("", "-- pgland:migration\nUPDATE wallets SET points = points + 1;\nCREATE INDEX ON ranks (id);\nUPDATE ranks SET id = id;").ID
 	h.execute("INSERT INTO ranks VALUES (3), (4), (5)")
 	require.Equal(t, 2, h.landWithReason(id, model.ReasonDrift).Series.LandedPartCount)

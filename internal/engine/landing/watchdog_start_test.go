@@ -36,7 +36,7 @@ func TestLandingLocksNoCatalogBeforeItsWatchdogRuns(t *testing.T) {
 
 	// The advisory lock is the last statement before the wait for the watchdog.
 	pgtest.WaitUntilTrue(t, admin, `SELECT EXISTS (SELECT FROM pg_stat_activity
-		WHERE state = 'idle in transaction' AND query = 'SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)')`)
+		WHERE state = 'idle in transaction' AND starts_with(query, 'SELECT pg_catalog.pg_advisory_xact_lock($1::pg_catalog.int8)'))`)
 	lockedCatalogs := pgtest.QueryValue[[]string](t, admin, `SELECT array_agg(relation::regclass::text)
 		FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE state = 'idle in transaction' AND relation < 16384`)
 	assert.Empty(t, lockedCatalogs)

@@ -250,7 +250,7 @@ func TestRowsThatTheKeysIndexLacksAreNotDropped(t *testing.T) {
 			f.Exec(t, `VACUUM (ANALYZE, INDEX_CLEANUP off) items`)
 			_, err := f.finish(f.newLanding(request))
 
-			assert.Error(t, err)
+			assert.Regexp(t, `items_pkey lacks a row|differs from the table.s by -2`, err)
 			assert.Equal(t, "2", f.queryText(`SELECT count(*) FROM items WHERE value IS NULL`))
 		})
 	}
