@@ -29,7 +29,7 @@ func (g *generator) generateApplicationCase() Case {
 		generated.PublishedTable = "entries"
 		schema += `CREATE PUBLICATION ` + PublicationName + ` FOR TABLE entries WITH (publish = 'insert');`
 	} else if g.drawPercent(40) {
-		schema += `CREATE FUNCTION count_seats() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN count(*) FROM seats; END';`
+		schema += stableReaderSQL
 	}
 	generated.Setup = []string{schema + `ANALYZE teams, seats, entries, history`}
 	g.addApplicationChange(&generated)
@@ -43,7 +43,27 @@ func (g *generator) generateApplicationCase() Case {
 	if g.drawPercent(50) {
 		g.addFailedFence(&generated)
 	}
+	if generated.LandedEffects != "" && generated.PublishedTable == "" && g.drawPercent(70) {
+		addMirroredWrite(&generated)
+	}
+	// Only a second insert, or that of a trigger, reads these teams. Any other write would repair their seats too.
+	if g.drawPercent(70) {
+		generated.Transactions = append(generated.Transactions, Transaction{
+			Statements: []string{`UPDATE teams SET rate = rate + 2 WHERE id > 4`}, Phase: PhaseBeforeFence, PointName: "shadow_before_last_round",
+		})
+	}
 	return generated
+}
+
+// stableReaderSQL makes a swap of seats need the mirror.
+const stableReaderSQL = `CREATE OR REPLACE FUNCTION count_seats() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN count(*) FROM seats; END';`
+
+// addMirroredWrite adds a write under the mirror before the last round, so that the mirror and a repair both draw identifiers.
+func addMirroredWrite(generated *Case) {
+	generated.Setup = append(generated.Setup, stableReaderSQL)
+	generated.Transactions = append(generated.Transactions, Transaction{
+		Statements: []string{`UPDATE seats SET amount = amount + 1 WHERE id <= 3`}, Phase: PhaseBeforeFence, PointName: "shadow_before_last_round",
+	})
 }
 
 const applicationTablesSQL = `DROP PUBLICATION IF EXISTS ` + PublicationName + `; DROP TABLE IF EXISTS teams, seats, entries, history CASCADE;
