@@ -58,15 +58,16 @@ func (p *Pool) getListedNodes() listedNodes {
 func (q Quorum) discountUnlistedSenders(nodes listedNodes) {
 	for index, standby := range q.Standbys {
 		listedCount := nodes.streamingCounts[standby.Name]
-		surplusEnd, isShared := nodes.sharedNames.Load(standby.Name)
+		stored, _ := nodes.sharedNames.Load(standby.Name)
+		surplusEnd, isShared := stored.(LSN)
 		switch {
 		case listedCount > 0 && listedCount < len(standby.SenderLSNs):
 			nodes.sharedNames.Store(standby.Name, LSN(0))
 		case !isShared:
 			continue
-		case surplusEnd == LSN(0) || listedCount == 0:
+		case surplusEnd == 0 || listedCount == 0:
 			nodes.sharedNames.Store(standby.Name, q.FlushLSN)
-		case nodes.receivedLSNs[standby.Name] > surplusEnd.(LSN): //nolint:forcetypeassert // The map has only this type.
+		case nodes.receivedLSNs[standby.Name] > surplusEnd:
 			nodes.sharedNames.CompareAndDelete(standby.Name, surplusEnd)
 		}
 		q.Standbys[index].FlushLSN = min(standby.FlushLSN, nodes.receivedLSNs[standby.Name])
