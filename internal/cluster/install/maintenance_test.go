@@ -124,3 +124,13 @@ func TestSchemaChangesFollowAnIndexDropWithPendingTriggerEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestWriterPassesTheGateIfViewsAreRestricted(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, gateSchemaSQL)
+	customer, landing := database.Connect(t), database.Connect(t)
+	for _, kinds := range []string{"view", "", "view, foreign-table"} {
+		requireGateOnlyAtCommit(t, customer, landing, `SET LOCAL restrict_nonsystem_relation_kind = '`+kinds+`'; SELECT add_note()`)
+		requireGateOnlyAtCommit(t, customer, landing, `SET LOCAL restrict_nonsystem_relation_kind = '`+kinds+`'; SELECT add_note(); SET CONSTRAINTS ALL IMMEDIATE; SELECT add_note()`)
+	}
+}

@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -97,5 +98,17 @@ func TestFailedAttemptsDoNotExhaustASequence(t *testing.T) {
 				assert.Equal(t, "true", f.queryText(`SELECT count(*) = 200 AND max(number) <= `+positionSQL+` FROM invoices`))
 			}
 		})
+	}
+}
+
+func TestSequenceOfAnotherSchemaWithTheSameNameIsNotLocked(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE invoices (number serial PRIMARY KEY); CREATE SCHEMA tenant; CREATE TABLE tenant.invoices (number serial PRIMARY KEY)`)
+	request := f.prepare(`INSERT INTO invoices DEFAULT VALUES`)
+	f.write(`BEGIN; TRUNCATE tenant.invoices RESTART IDENTITY`)
+	_, err := f.lander.NewLanding(request).Attempt(t.Context())
+	if contention, isContention := errors.AsType[*landing.ContentionError](err); isContention {
+		require.NotContains(t, contention.Detail, "sequence")
+	} else {
+		require.NoError(t, err)
 	}
 }

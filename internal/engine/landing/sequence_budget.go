@@ -37,11 +37,8 @@ func (l *Landing) measureSequences(ctx context.Context) error {
 	for _, group := range evidence.Footprint.Uses {
 		names = sliceset.Add(names, group.Sequences...)
 	}
-	var tableOIDs []uint32
-	if evidence.Footprint.IsOpaque || slices.Contains(names, footprint.AnyName) {
-		tableOIDs = evidence.AccessedTables
-	}
-	if len(names) == 0 && len(tableOIDs) == 0 {
+	includesColumns := evidence.Footprint.IsOpaque || slices.Contains(names, footprint.AnyName)
+	if len(names) == 0 && !includesColumns {
 		return nil
 	}
 	budget := &l.sequenceBudget
@@ -51,7 +48,8 @@ func (l *Landing) measureSequences(ctx context.Context) error {
 	remainingCounts := map[string]int64{}
 	var name string
 	var remainingCount int64
-	rows, err := l.lander.Pool.Query(ctx, `SELECT sequence_name, least(remaining_count, 9e18)::int8 FROM pgland.count_remaining_values($1, $2)`, names, tableOIDs)
+	rows, err := l.lander.Pool.Query(ctx, `SELECT sequence_name, least(remaining_count, 9e18)::int8 FROM pgland.count_remaining_values($1, $2, $3)`,
+		names, evidence.AccessedTables, includesColumns)
 	if err == nil {
 		_, err = pgx.ForEachRow(rows, []any{&name, &remainingCount}, func() error {
 			remainingCounts[name] = remainingCount
@@ -98,7 +96,7 @@ func (l *Landing) checkSequenceBudget(ctx context.Context) error {
 	}
 	return &model.Refusal{
 		Reason: model.ReasonContention,
-		Message: fmt.Sprintf("failed attempts have used %d values of sequence %s, and only %d remain, so further attempts could exhaust it",
+		Message: fmt.Sprintf("failed attempts, and customers meanwhile, have used %d values of sequence %s, and only %d remain, so further attempts could exhaust it",
 			budget.wastedCounts[name], name, max(budget.remainingCounts[name], 0)),
 		Hint: "Raise the sequence's MAXVALUE or widen its type. Or submit the proposal again when its rows are less busy: its attempts show what they waited for.",
 	}

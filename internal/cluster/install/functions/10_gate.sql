@@ -154,6 +154,7 @@ BEGIN
   THEN
     IF pgland.is_runner_when_planned() OR pg_catalog.current_setting('session_replication_role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'replica'
       OR pg_catalog.current_setting('search_path') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'pg_catalog, pg_temp'
+      OR pg_catalog.current_setting('restrict_nonsystem_relation_kind') COLLATE pg_catalog."C" OPERATOR(pg_catalog.<>) ''
     THEN
       IF pgland.is_runner() THEN
         RETURN true;
@@ -164,7 +165,9 @@ BEGIN
         IF pgland.pass_barrier() IS NULL THEN END IF; -- PERFORM would set FOUND.
         LOCK TABLE ONLY pgland.gate IN ROW SHARE MODE;
         IF pgland.pass_barrier() IS NULL THEN END IF;
-      ELSIF pg_catalog.current_setting('session_replication_role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'replica' THEN
+      ELSIF pg_catalog.current_setting('session_replication_role') COLLATE pg_catalog."C" OPERATOR(pg_catalog.=) 'replica'
+        OR pg_catalog.current_setting('restrict_nonsystem_relation_kind') COLLATE pg_catalog."C" OPERATOR(pg_catalog.<>) ''
+      THEN
         DELETE FROM ONLY pgland.gate_tickets WHERE false;
       ELSE
         DELETE FROM pgland.ticket_view WHERE false;

@@ -96,7 +96,7 @@ END $$;
 CREATE OR REPLACE FUNCTION pgland.take_ticket() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT pgland.register_write() AND current_setting('pgland.has_ticket', true) IS DISTINCT FROM 'on' AND NOT pgland.is_security_restricted() THEN
-    IF current_setting('session_replication_role') = 'replica' THEN
+    IF current_setting('session_replication_role') = 'replica' OR current_setting('restrict_nonsystem_relation_kind') <> '' THEN
       DELETE FROM ONLY pgland.gate_tickets WHERE false;
     ELSE
       DELETE FROM pgland.ticket_view WHERE false;

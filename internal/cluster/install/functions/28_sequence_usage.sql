@@ -1,6 +1,7 @@
--- Counts the remaining values of the sequences that have one of names, which are those of footprint.SessionUse, or that
--- fill a column of table_oids. It omits those that cycle. See internal/engine/landing/sequence_budget.go.
-CREATE OR REPLACE FUNCTION pgland.count_remaining_values(names text[], table_oids oid[]) RETURNS TABLE (sequence_name text, remaining_count numeric)
+-- Counts the remaining values of the sequences that have one of names, which are those of footprint.SessionUse, or with includes_columns
+-- of all that fill a column of table_oids. A name that such a sequence has denotes no other one. It omits those that cycle. See internal/engine/landing/sequence_budget.go.
+CREATE OR REPLACE FUNCTION pgland.count_remaining_values(names text[], table_oids oid[], includes_columns boolean)
+RETURNS TABLE (sequence_name text, remaining_count numeric)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
@@ -13,7 +14,8 @@ BEGIN
     selected AS MATERIALIZED (
       SELECT s AS definition, s.* FROM pg_sequence s JOIN pg_class c ON c.oid = seqrelid
       WHERE relpersistence <> 't' AND NOT seqcycle
-        AND (lower(btrim(split_part(relname, '.', -1), '" ')) = ANY (names) OR seqrelid IN (SELECT sequence_oid FROM columns)))
+        AND (lower(btrim(split_part(relname, '.', -1), '" ')) = ANY (names) OR includes_columns AND seqrelid IN (TABLE columns))
+        AND (seqrelid IN (TABLE columns) OR relname NOT IN (SELECT relname FROM columns JOIN pg_class ON oid = sequence_oid)))
     SELECT seqrelid::regclass::text, floor((CASE WHEN seqincrement < 0 THEN seqmin ELSE least(seqmax, (
         SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
         FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
