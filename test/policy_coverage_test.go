@@ -146,10 +146,14 @@ func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
 		CREATE TABLE devices (serial_number text, user_id int NOT NULL REFERENCES users ON DELETE SET NULL); INSERT INTO devices VALUES ('s3cret-device', 4);
 		CREATE TABLE limits (id int PRIMARY KEY, amount int); INSERT INTO limits VALUES (1, 1); GRANT SELECT, UPDATE ON limits TO agent;
 		CREATE FUNCTION check_limit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the limit % is too high', NEW.amount; END $$;
-		CREATE TRIGGER check_limit BEFORE UPDATE ON limits FOR EACH ROW EXECUTE FUNCTION check_limit()`)
+		CREATE TRIGGER check_limit BEFORE UPDATE ON limits FOR EACH ROW EXECUTE FUNCTION check_limit();
+		CREATE VIEW profiles AS SELECT id, plan, email FROM users; GRANT SELECT (id, plan), UPDATE (plan) ON profiles TO agent;
+		CREATE FUNCTION reject_profile() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no change for %', OLD.email; END $$;
+		CREATE TRIGGER reject_profile INSTEAD OF UPDATE ON profiles FOR EACH ROW EXECUTE FUNCTION reject_profile()`)
 	for source, expectedText := range map[string]string{
 		`UPDATE users SET plan = 'unique' WHERE id = 1`:    "mailings_email_key",
 		`UPDATE users SET plan = 'raise' WHERE id = 1`:     "the details are hidden",
+		`UPDATE profiles SET plan = 'x' WHERE id = 1`:      "the details are hidden",
 		`SELECT get_number()`:                              "the details are hidden",
 		`DELETE FROM users WHERE id = 4`:                   "violates not-null constraint",
 		`UPDATE users SET plan = 'literal' WHERE id = 1`:   "the plan isn't offered",
@@ -178,6 +182,36 @@ func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
 
 	h.execute(`GRANT SELECT ON ALL TABLES IN SCHEMA public TO app`)
 	assert.Contains(t, h.runSource(`UPDATE users SET plan = 'unique' WHERE id = 1`).Verdict.Refusal.Message, secretText)
+}
+
+func TestRetriedErrorOfAFunctionShowsNoValue(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	agent := h.newAgentClient()
+	h.execute(`CREATE FUNCTION reject_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  IF NEW.nickname = 'late' THEN RAISE 'user % is locked', NEW.email USING ERRCODE = NEW.plan, DETAIL = NEW.email; END IF; RETURN NEW; END $$;
+		CREATE TRIGGER reject_user BEFORE UPDATE OF plan ON users FOR EACH ROW EXECUTE FUNCTION reject_user()`)
+	for _, code := range []string{"55P03", "XX001"} {
+		h.execute(`UPDATE users SET nickname = 'early' WHERE id = 2`)
+		rehearsed, err := agent.Rehearse(h.ctx, client.Submission{Source: `UPDATE users SET plan = '` + code + `' WHERE id = 2`}, nil)
+		require.NoError(t, err)
+		h.execute(`UPDATE users SET nickname = 'late' WHERE id = 2`)
+		_, err = agent.RequestLanding(h.ctx, rehearsed.ID)
+		require.NoError(t, err)
+		h.waitUntil("an attempt or the progress has the error", func() bool {
+			responses := h.readAllResponses(agent, rehearsed.ID)
+			require.NotContains(t, responses, secretText, code)
+			return strings.Contains(responses, "reject_user")
+		})
+		_, _ = agent.Cancel(h.ctx, rehearsed.ID) // It may have been refused already.
+	}
+}
+
+func TestRangeTypeDoesNotMakeAProposalAbleToNotify(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TYPE timerange AS RANGE (subtype = time)`)
+	require.False(t, h.rehearseAfter("", `UPDATE accounts SET balance = balance + 1 WHERE id = 1`).Rehearsal.Result.MayNotify)
 }
 
 func TestRevokeHidesRefusalsFailingRowsAndPayloads(t *testing.T) {

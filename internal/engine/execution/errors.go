@@ -36,6 +36,7 @@ func (e *RewriteError) Error() string {
 
 // translateError turns the errors of pgland's own SQL functions into refusals.
 func translateError(err error) error {
+	err = removeRetriedErrorText(err)
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
 	if ok && databaseError.Code == sqlstate.Unsupported {
 		return &model.Refusal{Reason: model.ReasonUnsupported, Message: databaseError.Message, Hint: databaseError.Hint}
@@ -57,6 +58,7 @@ func (p *Program) TranslateError(step Step, err error) error {
 // translateStepError turns an error of the proposal's own SQL into a refusal,
 // unless it is transient.
 func translateStepError(err error, step boundStep) error {
+	err = removeRetriedErrorText(err)
 	databaseError, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || databaseError.SeverityUnlocalized != "ERROR" || sqlstate.IsTransient(databaseError.Code) || databaseError.Routine == multixactRoutine {
 		return err
@@ -102,6 +104,29 @@ func translateStepError(err error, step boundStep) error {
 		return &RewriteError{Step: *step.rewrittenStep, Refusal: refusal}
 	}
 	return refusal
+}
+
+// removeRetriedErrorText returns err, or a copy without its text if a user's function has raised it with an SQLSTATE that causes a retry.
+// It can quote values that the proposal's role cannot read, and is stored in attempts and progress lines, which nothing filters.
+func removeRetriedErrorText(err error) error {
+	databaseError, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || !sqlstate.IsTransient(databaseError.Code) && databaseError.Code != pgerrcode.DataCorrupted && databaseError.Code != pgerrcode.IndexCorrupted {
+		return err
+	}
+	frame, _, _ := strings.Cut(databaseError.Where, "\n")
+	isRaised := databaseError.Routine == "exec_stmt_raise" && !strings.Contains(frame, " pgland.") && !strings.Contains(frame, " pgland_shadow.") ||
+		strings.HasPrefix(databaseError.File, "plpy_") || databaseError.File == "pltcl.c"
+	if !isRaised {
+		return err
+	}
+	removed := *databaseError
+	removed.Message = "a function raised an error whose text is hidden, because it can quote private values"
+	if databaseError.Routine == "exec_stmt_raise" {
+		removed.Message += ": " + frame
+	}
+	removed.Detail = ""
+	removed.Hint = ""
+	return &removed
 }
 
 // DescribeCodeError returns the [model.Refusal.CodeError] for databaseError, or nil if that did not arise inside a function or a foreign key's action.

@@ -13,7 +13,9 @@ SELECT json_build_object(
     FROM implicit JOIN pg_proc p USING (oid) JOIN pg_language l ON l.oid = p.prolang
     WHERE p.pronamespace <> 'pgland'::regnamespace
       AND NOT ((p.provolatile = 'i' OR l.lanname IN ('c', 'internal'))
-        AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))),
+        AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))
+      -- CREATE TYPE ... AS RANGE adds a cast to its multirange.
+      AND NOT (l.lanname = 'internal' AND p.prosrc = 'multirange_constructor1')),
   'domain_expressions', ARRAY(
     SELECT pg_get_expr(conbin, 0) FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
     UNION SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL),

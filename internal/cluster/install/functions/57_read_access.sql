@@ -113,7 +113,7 @@ BEGIN
   object_oids := object_oids || ARRAY(SELECT unnest(used_oids) FROM pgland.proposal_read_access WHERE proposal_id = owner_id);
   RETURN (
     SELECT min(root::text) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, coalesce(pg_partition_root(c.oid), c.oid::regclass) root
-    WHERE relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't' AND pgland.is_user_schema(nspname)
+    WHERE relkind IN ('r', 'p', 'm', 'f', 'v') AND relpersistence <> 't' AND pgland.is_user_schema(nspname)
       AND (nspname || '.' || relname = error_table OR (is_any_used OR ARRAY[c.oid, root::oid] && object_oids) AND (
         EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = ANY (function_oids))
         OR EXISTS (SELECT FROM pg_proc p WHERE p.oid = ANY (function_oids) AND prosecdef AND has_any_column_privilege(proowner, c.oid, 'SELECT'))))
