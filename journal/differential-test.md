@@ -152,6 +152,27 @@ With this test copied into the release 3f4b5f6, 472 cases under `optimistic` fro
 an earlier try, a view that dropped an assertion, a divided statement that repeated a function, the order of deferred triggers, and an interrupted `DETACH`.
 None was traced to the table outside the change feed. That release retries only after an interrupt, so the gate's holder also starts a deadlock.
 
+## Application schemas, with each fix reverted
+
+`TestApplicationSchemasEqualPlainSQL` ran once against each reverted fix, from seed 7000, on PostgreSQL 18.6 and an overloaded machine.
+
+| Reverted fix | Cases until a failure | Difference |
+| --- | --- | --- |
+| [Clearing a workspace fires no trigger](bugs/workspace-clearing-fires-triggers.md) | 28 | The rows differ. |
+| [Handlers are declined](bugs/handlers-catch-staging-errors.md) | 31 | The rows differ. |
+| [A failed fence's results are discarded](bugs/failed-fence-leaves-stale-results.md) | 55 | The effects differ. |
+| [The mirror's identifiers are not adopted](bugs/mirror-sends-unlanded-identifiers.md) | None in 96. With the added write, 15 (seed 7101) | The effects name other rows than have landed. |
+| [A second insert has its own lookups](bugs/repair-misses-trigger-queries.md) | **None** in 96, or in two runs of four minutes with the added write | Only `TestRepairFollowsTheQueriesOfInsertTriggers` covers it. |
+| A skipped row is found through its origin | 32 | The rows differ. |
+| [No published row is withdrawn](bugs/withdrawn-inserts.md) | 1 | A subscriber gets other inserts. |
+| [The rewrite needs no privilege of the owner](bugs/rewrite-stalls-or-skips-rows.md) | 3 | The rewrite does not end. |
+| No former bug: each batch omits one key from the rewrite's queue | 1 | A polling consumer misses rows. |
+
+The two misses led to two added writes: one under the mirror before the last round, and one to the teams that only a second insert reads.
+The check for a polling consumer is new too. The rewrite's other fixes, for later constraints, key types and detached partitions, are outside the grammar.
+
+The test program installs pgland's SQL itself. With `-differential.executable` from other sources, the server waits for `pgland init`, and the test hangs without a message.
+
 ## Cost
 
 The goal was 0.7 core-seconds for each case, and it was missed. A case costs 1.5 to 2, and more than half of that is the
