@@ -52,7 +52,7 @@ type Scorecard struct {
 	Rate       float64 `json:"rate"`
 	HotRowRate float64 `json:"hot_row_rate"`
 	LowersRate bool    `json:"lowers_rate"`
-	// IgnoresTimes checks no latency and no lock wait. Each part then needs a landing, or a refusal for contention.
+	// IgnoresTimes checks no latency and no lock wait. Every valid proposal must then land.
 	IgnoresTimes bool `json:"ignores_times"`
 
 	// AccountCount is the size of the dataset. That of "large" and "backfill" has LargeRowCount accounts.
@@ -99,7 +99,7 @@ func NewSmallScorecard() Scorecard {
 		IgnoresTimes:        true,
 		AccountCount:        10_000,
 		LargeRowCount:       32_000,
-		CreditRowCount:      100,
+		CreditRowCount:      250,
 		SingleProposalCount: 3,
 		HotRowProposalCount: 3,
 		BurstSize:           5,

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pgland/pgland/internal/testing/checker"
 	"github.com/pgland/pgland/internal/testing/workload"
-	"github.com/pgland/pgland/model"
 )
 
 // ScorecardReport is the result of RunScorecard.
@@ -97,9 +96,7 @@ func (r *ScorecardReport) getResultError() (err error) {
 		}
 		failures = append(failures, part.Proposals.Failures...)
 		landedCount := part.getFigures().LandedCount
-		// A slow machine causes these refusals.
-		contentionCount := part.getFigures().RefusalCounts[model.ReasonContention]
-		if r.Scorecard.IgnoresTimes && (part.IsUnfinished || landedCount+contentionCount == 0 && part.ValidCount > 0) {
+		if r.Scorecard.IgnoresTimes && (part.IsUnfinished || landedCount < part.ValidCount) {
 			failures = append(failures, fmt.Sprintf("%s: %d of %d valid proposals landed, and %d were unfinished", part.Name, landedCount, part.ValidCount, part.Proposals.UnfinishedCount))
 		}
 	}

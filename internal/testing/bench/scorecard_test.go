@@ -133,10 +133,10 @@ func TestLongestScorecardTableHasUnder2000Characters(t *testing.T) {
 	assert.Less(t, len(text), 2000, text)
 }
 
-func TestSmallScorecardAcceptsOnlyRefusalsForContention(t *testing.T) {
+func TestSmallScorecardAcceptsNoRefusalOfAValidProposal(t *testing.T) {
 	t.Parallel()
 	valid := workload.Proposal{Class: workload.ClassMedium, Expected: workload.ExpectLanded}
-	for reason, isAccepted := range map[model.Reason]bool{"": true, model.ReasonContention: true, model.ReasonOverwrite: false} {
+	for reason, isAccepted := range map[model.Reason]bool{"": true, model.ReasonContention: false, model.ReasonOverwrite: false} {
 		part := &ScorecardPart{Name: partCredit}
 		part.addOutcomes([][]workload.Proposal{{valid}}, []outcome{newOutcome(valid, reason)})
 		report := ScorecardReport{Scorecard: NewSmallScorecard(), Groups: []*ScorecardGroup{{Parts: []*ScorecardPart{part}}}}
