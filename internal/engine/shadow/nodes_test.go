@@ -171,6 +171,20 @@ func TestExportedSnapshotDelaysTheSwap(t *testing.T) {
 	assert.Contains(t, refusal.Message, "has exported its snapshot")
 }
 
+func TestStandbyThatHasNotReplayedTheJobIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 1, "")
+	f.stager.Config.CancelledRoles = []string{installtest.AppRole}
+	f.stager.Config.SnapshotTimeout = duration.Duration(5 * time.Second)
+	standby := cluster.Standbys[0]
+	current := f.newLanding(f.submit(addPoint))
+	f.waitForReplay(standby)
+	pgtest.Connect(t, standby.GetRoleURL(installtest.AppRole, installtest.Password))
+	pgtest.Execute(t, pgtest.Connect(t, standby.URL), `SELECT pg_wal_replay_pause()`)
+	refusal, _ := f.requireRefused(current, model.ReasonContention)
+	assert.Contains(t, refusal.Message, "has not yet replayed the start of the staging")
+}
+
 // Each report holds the table again as soon as it is cancelled.
 func TestReportsOfACancelledRoleDelayNothing(t *testing.T) {
 	t.Parallel()

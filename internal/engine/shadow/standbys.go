@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/sqlstate"
 )
 
 // findStandbyHolder describes a query for which a standby's replay, and all queries behind that, would wait.
@@ -38,6 +41,9 @@ func (j *job) startReplayGates(ctx context.Context) string {
 		}
 		isAsynchronous := slices.ContainsFunc(j.nodes, func(upstream *node) bool { return upstream.hasAsynchronousFollower(n) })
 		gate, err := j.stager.startReplayGate(ctx, n, j.id, j.listLockedOIDs(), !isAsynchronous)
+		if sqlstate.GetCode(err) == pgerrcode.UndefinedTable {
+			return fmt.Sprintf("the standby %s serves queries, and has not yet replayed the start of the staging", n.getAddress())
+		}
 		if err != nil {
 			return fmt.Sprintf("on the standby %s, queries run and the job is not available: %v", n.getAddress(), err)
 		}
