@@ -70,6 +70,9 @@ func (h *History) recordBacklog() {
 
 // hasBacklog reports whether all work on proposals must wait for customers.
 func (h *History) hasBacklog() bool {
+	if h.hasCustomerLag() {
+		return true
+	}
 	current := h.backlog
 	now := h.getLastSample().TakenAt
 	if !current.isLasting || !current.isOpen(now) {
@@ -82,7 +85,7 @@ func (h *History) hasBacklog() bool {
 func (m *Monitor) WaitForCustomers(ctx context.Context, report func(string) error) (err error) {
 	hasBacklog := func() bool {
 		history := m.getHistory()
-		return history.hasBacklog() && time.Since(history.getLastSample().TakenAt) < 2*nonLeaderInterval
+		return history.hasBacklog() && history.isCurrent()
 	}
 	if hasBacklog() {
 		err = report("waiting: " + backlogReason)

@@ -5,6 +5,8 @@
 //
 //	History.FindWaitReason   whether a landing attempt may start
 //	History.hasBacklog       whether every landing, try and new rehearsal waits for customers
+//	History.hasCustomerLag   whether staging and repairs wait too
+//	History.isSaturated      whether a landing may attach triggers
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
 //	History.hasSlowPageReads whether a dry run must precede a fence

@@ -51,6 +51,10 @@ type History struct {
 	// recovery is nil unless customers are recovering from a failover.
 	recovery *recovery
 	backlog  backlog
+	lag      customerLag
+	// saturatedTimes has the ends of the last intervals that showed too little capacity.
+	saturatedTimes []time.Time
+	saturation     saturation
 }
 
 // baseline is customers' usual state.
@@ -93,6 +97,7 @@ func (h *History) AddSample(sample Sample) {
 	} else if sample.SchedulingDelay != nil {
 		h.delays = appendBounded(h.delays, *sample.SchedulingDelay, delaySampleCount)
 	}
+	h.recordCustomerLag(sample)
 	h.samples = append(h.samples, sample)
 	h.samples = h.listRecentSamples(historyWindow)
 	h.recordReplication()
@@ -148,10 +153,13 @@ func (h *History) listRecentSamples(window time.Duration) []Sample {
 	return h.samples[index:]
 }
 
-// getBaseline returns the state before the failover for as long as customers recover from one.
+// getBaseline returns the state before a failover or a lag for as long as customers recover from it.
 func (h *History) getBaseline() baseline {
 	if h.recovery != nil {
 		return h.recovery.before
+	}
+	if h.hasCustomerLag() {
+		return h.lag.before
 	}
 	rate := getRate(h.listRecentSamples(rateWindow), -1)
 	usual := summarizeSamples(h.listSamplesFromRate(rate*comparableRateShare), usualQuantile)

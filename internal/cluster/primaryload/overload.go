@@ -25,6 +25,10 @@ const (
 // OverloadDetector compares customers' state with that before a landing added work to their transactions.
 // No pace limits that work, so an overload lasts until the landing removes its triggers.
 type OverloadDetector struct {
+	// StopsEarly makes a saturation an overload. The caller sets it if its work is cheap to repeat,
+	// because a saturation often has another cause.
+	StopsEarly bool
+
 	monitor *Monitor
 	usual   baseline
 	// first is the last sample before that work.
@@ -37,7 +41,7 @@ func (m *Monitor) NewOverloadDetector() *OverloadDetector {
 	return &OverloadDetector{monitor: m, usual: history.getBaseline(), first: history.getLastSample()}
 }
 
-// WaitForOverload returns nil once customers have been falling behind for overloadWindow, or the error of ctx.
+// WaitForOverload returns nil once customers are overloaded, or the error of ctx.
 func (d *OverloadDetector) WaitForOverload(ctx context.Context) error {
 	return d.waitUntil(ctx, d.isOverloaded)
 }
@@ -59,7 +63,8 @@ func (d *OverloadDetector) waitUntil(ctx context.Context, condition func(*Histor
 }
 
 func (d *OverloadDetector) isOverloaded(history *History) bool {
-	return d.isFallingBehind(history, overloadWindow) || d.isFallingBehind(history, slowOverloadWindow)
+	isSaturated := history.isSaturated(d.monitor.limits) && history.saturation.startedAt.After(d.first.TakenAt)
+	return (d.StopsEarly && isSaturated) || d.isFallingBehind(history, overloadWindow) || d.isFallingBehind(history, slowOverloadWindow)
 }
 
 // isFallingBehind requires both a queue and a lower rate. A queue alone is higher demand
@@ -71,13 +76,9 @@ func (d *OverloadDetector) isFallingBehind(history *History, window time.Duratio
 	if d.usual.rate < minProtectedRate || !isComparable || !d.hasLastingQueue(samples) {
 		return false
 	}
-	var rates []float64
-	for index := 1; index < len(samples); index++ {
-		rates = append(rates, getRate(samples[index-1:index+1], 0))
-	}
 	// A paused server has few samples.
 	hasEnoughSamples := time.Duration(len(samples))*SampleInterval >= window/2
-	isStalled := getQuantile(rates, usualQuantile) < stalledShare*d.usual.rate
+	isStalled := getQuantile(listIntervalRates(samples), usualQuantile) < stalledShare*d.usual.rate
 	// Customers can be catching up already, after a loss at the start of the window.
 	rate := max(getRate(samples, 1), getRate(history.listRecentSamples(recoveryWindow), 1))
 	return hasEnoughSamples && !isStalled && (d.usual.rate-rate)*window.Seconds() > d.usual.rate*overloadBacklog.Seconds()

@@ -51,6 +51,7 @@ type probe struct {
 	Sample
 	commitLatency         time.Duration
 	isRecovering          bool
+	hasCustomerLag        bool
 	areBranchHostsLagging bool
 }
 
@@ -99,11 +100,18 @@ func (c *paceControl) getLatencyLimit() time.Duration {
 func (c *paceControl) addProbe(current probe) Pace {
 	c.samples = appendBounded(c.samples, current.Sample, probeWindow)
 	c.latencies = appendBounded(c.latencies, current.commitLatency, rebaseProbeCount)
+	if current.hasCustomerLag {
+		// No level during a lag may become the baseline.
+		c.fastAt = current.TakenAt
+		c.backlog.slowestSince = current.Sample
+	}
 	c.updateBaseline(current.TakenAt)
 	pace := Pace{SlowCause: c.findSlowCause(current)}
 	switch {
 	case current.isRecovering:
 		pace.StopCause = "waiting: " + recoveryReason
+	case current.hasCustomerLag:
+		pace.StopCause = "waiting: " + backlogReason
 	case current.Quorum.LagBytes > maxFlushLagBytes:
 		pace.StopCause = "waiting for the standbys"
 	}
@@ -152,7 +160,7 @@ func (c *paceControl) findSlowCause(current probe) string {
 		return "commit latency"
 	case c.usual.isQueueing(level.toSample()), hasLastingBacklog:
 		return "customers' latency"
-	case isBehind:
+	case isBehind, current.hasCustomerLag:
 		return "customers' throughput"
 	case walMegabytes > c.limits.MaxWALMegabytesPerSecond*current.TakenAt.Sub(first.TakenAt).Seconds():
 		return "the WAL rate"

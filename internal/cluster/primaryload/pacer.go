@@ -121,7 +121,7 @@ func (p *Pacer) takeProbe(ctx context.Context, latencyLimit time.Duration) (prob
 		return probe{}, err
 	}
 	sample.TransactionCount -= p.ownCommitCount.Load()
-	current := probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil}
+	current := probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil, hasCustomerLag: p.monitor.hasCurrentLag()}
 	current.areBranchHostsLagging, err = areBranchHostsLagging(ctx, p.monitor.pool)
 	if err != nil {
 		return probe{}, err

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,6 +145,10 @@ func (j *job) stage(ctx context.Context) error {
 	if !j.progress.isLongCopy {
 		err = j.waitUntilSwappable(ctx)
 	}
+	// An adopted job has its triggers already, and only its overload watch can remove them.
+	if err == nil && !j.progress.isAdopted() {
+		err = j.waitForHeadroom(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,7 +168,9 @@ func (j *job) stage(ctx context.Context) error {
 	var group panics.Group
 	group.SetLimit(maxStartingWorkers)
 	for _, worker := range j.workers {
-		group.Go(func() error { return j.prepareStatements(ctx, worker.GetConnection(), true) })
+		group.Go(func() error {
+			return cmp.Or(j.waitForCatchUp(ctx), j.prepareStatements(ctx, worker.GetConnection(), true))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -317,7 +324,7 @@ func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Dura
 		if time.Since(startedAt) > timeout {
 			return &model.Refusal{
 				Reason: model.ReasonContention, Message: fmt.Sprintf("the shadow landing waited for %s, because %s", timeout, blocker),
-				Hint: "Submit it again when no dump, long query or long transaction is running.",
+				Hint: "Submit it again when no dump, long query or long transaction is running, and the primary has spare capacity.",
 			}
 		}
 		if time.Since(reportedAt) > progressInterval {

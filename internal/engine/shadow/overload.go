@@ -2,9 +2,18 @@ package shadow
 
 import (
 	"context"
+	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/panics"
+	"github.com/pgland/pgland/internal/cluster/primaryload"
+)
+
+const (
+	// quickHeadroomTimeout is the wait of a landing that has another plan. It outlasts one saturation of the primary.
+	quickHeadroomTimeout = time.Minute
+	// maxCatchUpWait is short, because the landing can have an open transaction.
+	maxCatchUpWait = 2 * time.Second
 )
 
 // errOverload ends a job beside which customers have fallen behind at every pace.
@@ -14,6 +23,7 @@ var errOverload = &restartError{cause: "customers fell behind while its triggers
 // the landing is waiting for. It follows the assignment of j.id, and watches until j is closed.
 func (j *job) startOverloadWatch() {
 	j.overload = j.stager.Load.NewOverloadDetector()
+	j.overload.StopsEarly = j.countCopiedRows() < j.limits.minLongCopyRows
 	ctx, cancel := context.WithCancel(j.stager.lifetime)
 	var task panics.WaitGroup
 	task.Go(func() {
@@ -39,4 +49,27 @@ func (l *Landing) waitAfterOverload(ctx context.Context) error {
 	l.lastOverload = nil
 	l.reportProgress("waiting: " + errOverload.cause + ", so it has removed them")
 	return overload.WaitForDrain(ctx)
+}
+
+// waitForHeadroom precedes the creation of the job's triggers.
+func (j *job) waitForHeadroom(ctx context.Context) error {
+	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (string, error) {
+		return j.stager.Load.FindHeadroomShortage(), nil
+	})
+}
+
+// waitForCatchUp precedes a step that the throttle does not pace. A running mirror costs customers more than that step.
+func (j *job) waitForCatchUp(ctx context.Context) error {
+	if j.overload == nil || j.mirror.isRunning() {
+		return nil
+	}
+	for startedAt := time.Now(); !j.hasOverloaded.Load(); {
+		if !j.stager.Load.AreCustomersDelayed() || time.Since(startedAt) > maxCatchUpWait {
+			return nil
+		}
+		if err := clock.Sleep(ctx, snapshotPollGap); err != nil {
+			return err
+		}
+	}
+	return errOverload
 }

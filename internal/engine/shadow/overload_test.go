@@ -39,6 +39,60 @@ func (c *simulatedCustomers) addUsualSamples() { c.addSamples(time.Minute, 100, 
 
 func (c *simulatedCustomers) addOverloadSamples() { c.addSamples(5*time.Second, 300, 20) }
 
+func (f *fixture) waitForProgress(expected string) {
+	f.t.Helper()
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) { assert.Contains(t, f.progress.Load(), expected) }, testTimeout, time.Millisecond)
+}
+
+// simulateSaturation adds samples in which 10,000 transactions a second fall 200 ms behind within half a second.
+func (c *simulatedCustomers) simulateSaturation() { c.addSamples(500*time.Millisecond, 300, 600) }
+
+func TestSaturationRemovesTheTriggersUntilThePrimaryHasHeadroom(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.newLanding(f.submit(addPoint))
+	customers := f.simulateCustomers()
+	customers.addSamples(time.Minute, 100, 1000)
+	_, err := current.Prepare(t.Context())
+	require.NoError(t, err)
+	customers.simulateSaturation()
+	f.waitUntil(`NOT ` + hasAttachmentsSQL)
+
+	customers.addSamples(10*time.Second, 100, 1000)
+	prepared := make(chan error, 1)
+	go func() {
+		_, err := current.Prepare(t.Context())
+		prepared <- err
+	}()
+	f.waitForProgress("waiting: the primary has no headroom")
+	assert.Equal(t, "false", f.queryText(hasAttachmentsSQL))
+
+	customers.addSamples(time.Minute, 100, 1000)
+	require.NoError(t, <-prepared)
+	f.requireLanded(current)
+	f.waitForCleanup()
+}
+
+func TestRepairWaitsForCustomersWhoLag(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	customers := f.simulateCustomers()
+	customers.addSamples(time.Minute, 100, 1000)
+	customers.addSamples(primaryload.SampleInterval, 300, 700)
+	startedAt := time.Now()
+	_, err := current.Prepare(t.Context())
+	require.NoError(t, err)
+	assert.GreaterOrEqual(t, time.Since(startedAt), 2*time.Second, "the timeout of one round's wait")
+	customers.addSamples(time.Second, 100, 1000)
+	f.requireLanded(current)
+}
+
+func TestLogHasItsFreeSpaceMapBeforeItsFirstWriter(t *testing.T) {
+	f := newFixture(t, "")
+	f.stage(f.submit(addPoint))
+	assert.Equal(t, "true", f.queryText(`SELECT bool_and(pg_relation_size(oid, 'fsm') > 0) FROM pg_class
+		WHERE relnamespace = 'pgland_shadow'::regnamespace AND relkind = 'r' AND relname LIKE 'log\_%'`))
+}
+
 func TestOverloadRemovesTheTriggersOfAWaitingLanding(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE rates (amount int); INSERT INTO rates VALUES (1);`)
 	current := f.newLanding(f.submit(`UPDATE accounts SET points = points + (SELECT amount FROM rates)`))

@@ -56,6 +56,9 @@ func (j *job) repeatRounds(ctx context.Context, targetKeyCount int64) error {
 	leastCount := int64(maxLoggedKeys)
 	var stall repairStall
 	for stalledCount := 0; ; {
+		if err := j.waitForCatchUp(ctx); err != nil {
+			return err
+		}
 		startedAt := time.Now()
 		keyCount, err := j.repairRound(ctx, stalledCount)
 		if err == nil {
@@ -221,7 +224,7 @@ func (j *job) runChunks(ctx context.Context, s *script, keys []string, queue fun
 	runWorker := func(worker *execution.Session) error {
 		var elapsed time.Duration
 		for chunk := range pending {
-			err := j.limiter.wait(ctx, 0, elapsed)
+			err := cmp.Or(j.waitForCatchUp(ctx), j.limiter.wait(ctx, 0, elapsed))
 			if err != nil {
 				return err
 			}

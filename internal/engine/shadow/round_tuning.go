@@ -31,6 +31,9 @@ const (
 
 // timeRound runs one round. A part's failure counts like a success, because the next round decides its keys.
 func (j *job) timeRound(ctx context.Context) (elapsed time.Duration, keyCount int64, err error) {
+	if err := j.waitForCatchUp(ctx); err != nil {
+		return 0, 0, err
+	}
 	startedAt := time.Now()
 	keyCount, err = j.repairRound(ctx, 0)
 	elapsed = time.Since(startedAt)
@@ -122,7 +125,7 @@ func (j *job) prepareAddedWorker(ctx context.Context, worker *execution.Session)
 	if j.keptWorkspaces.deleteSQL != "" {
 		onCommit = "PRESERVE ROWS"
 	}
-	err := j.setUpWorker(ctx, connection, onCommit)
+	err := cmp.Or(j.waitForCatchUp(ctx), j.setUpWorker(ctx, connection, onCommit))
 	if err != nil {
 		return err
 	}

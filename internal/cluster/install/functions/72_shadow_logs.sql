@@ -17,6 +17,11 @@ BEGIN
   EXECUTE format($sql$
     CREATE UNLOGGED TABLE %1$s (pgland_transaction_id xid8, pgland_changed boolean[]%2$s) WITH (autovacuum_enabled = off);
     CREATE INDEX ON %1$s (pgland_transaction_id); INSERT INTO %1$s VALUES ('0')$sql$, log_name, definitions);
+  -- The insert that fills the first page creates the file of the free space map, while it holds the extension lock
+  -- for which every other writer then waits. These rows do that before the log has a writer.
+  EXECUTE format($sql$
+    INSERT INTO %1$s SELECT '1' FROM generate_series(1, current_setting('block_size')::int / 32);
+    DELETE FROM %1$s WHERE pgland_transaction_id = '1'$sql$, log_name);
   PERFORM pgland_shadow.set_privileges(log_name, 'SELECT', proposal_role), pgland.disable_untrusted_statistics(log_name);
 END $$;
 
