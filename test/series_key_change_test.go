@@ -27,7 +27,8 @@ func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
 		{partitionedSQL, `UPDATE wallets SET id = 3001 WHERE id = 20`, model.ReasonDrift},
 		{plainSQL, `WITH deleted AS (DELETE FROM wallets WHERE id = 20 RETURNING points) INSERT INTO wallets SELECT 3001, points FROM deleted`, model.ReasonDrift},
 		{plainSQL, `INSERT INTO wallets VALUES (21); DELETE FROM wallets WHERE id = 3000`, model.ReasonDrift},
-		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (20, 1), (3000, 0), (9000, 1)`, ""},
+		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (20, 1), (3000, 0), (9000, 1)`, model.ReasonDrift},
+		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 21); INSERT INTO wallets VALUES (20, 1), (21, 1), (9000, 1)`, ""},
 		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (9000, 1)`, ""},
 		{plainSQL, `UPDATE wallets SET id = id + 1 WHERE id IN (20, 3000)`, ""},
 	} {

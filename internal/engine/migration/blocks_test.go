@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
@@ -352,4 +353,46 @@ func TestUniqueIndexWithAWeakerPredicateIsRefused(t *testing.T) {
 func TestSkippedDropPrecedesTheConstraintWithItsName(t *testing.T) {
 	newFixture(t).landMigration(`BEGIN; ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CONSTRAINT known_kind CHECK (kind <> '');
 		ALTER TABLE accounts DROP CONSTRAINT IF EXISTS capped, ADD CONSTRAINT capped CHECK (balance < 1000); COMMIT`)
+}
+
+func TestBackfillThatReadsRowsFollowsNoOtherRecordOfThem(t *testing.T) {
+	const triggerFormat = `CREATE FUNCTION on_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NEW; END';
+		CREATE TRIGGER on_update BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION on_update();`
+	const backfillSQL = `UPDATE events SET first = amount;`
+	for name, test := range map[string]struct{ sql, expectedCause string }{
+		"a trigger that logs the changes":   {`CREATE TABLE changes (amount int);` + fmt.Sprintf(triggerFormat, `INSERT INTO changes VALUES (NEW.amount - OLD.amount)`) + backfillSQL, "effects of both"},
+		"a trigger that copies the value":   {fmt.Sprintf(triggerFormat, `NEW.first := NEW.amount`) + backfillSQL, ""},
+		"another backfill":                  {backfillSQL + `ALTER TABLE events ADD second int; UPDATE events SET second = account_id`, "effect of only one"},
+		"another backfill with a condition": {backfillSQL + `ALTER TABLE events ADD second int; UPDATE events SET second = 1 WHERE amount > 0`, "effect of only one"},
+		"a backfill of a constant":          {backfillSQL + `ALTER TABLE events ADD second int; UPDATE events SET second = 1 WHERE second IS NULL`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := newFixture(t).rehearseMigration(`BEGIN; ALTER TABLE events ADD first int;` + test.sql + `; COMMIT`)
+			if test.expectedCause == "" {
+				require.NoError(t, err)
+			} else {
+				require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, test.expectedCause)
+			}
+		})
+	}
+}
+
+func TestNewColumnSharesAFenceOnlyWithWhatDependsOnIt(t *testing.T) {
+	const setupSQL = `
+		CREATE TABLE plan_history (LIKE plans); ALTER TABLE plan_history RENAME id TO plan_id;
+		CREATE FUNCTION write_history() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO plan_history SELECT NEW.*; RETURN NULL; END';
+		CREATE TRIGGER write_history AFTER UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION write_history();
+		CREATE TABLE fees (amount int); CREATE FUNCTION get_fee() RETURNS fees LANGUAGE sql AS 'SELECT 1';
+		CREATE TABLE orders_1 (code int); CREATE TABLE orders_2 (code int); CREATE TABLE orders_3 (code int); CREATE TABLE orders_4 (code int);`
+	f := newFixture(t)
+	f.runPsqlOnBoth(setupSQL)
+	for sql, expectedStepCount := range map[string]int{
+		`ALTER TABLE plans ADD note text; ALTER TABLE plan_history ADD note text`:                                                        1,
+		`ALTER TABLE fees ADD tax int; CREATE OR REPLACE FUNCTION get_fee() RETURNS fees LANGUAGE sql AS 'SELECT 1, 2'`:                  1,
+		`ALTER TABLE orders_1 ADD a int; ALTER TABLE orders_2 ADD a int; ALTER TABLE orders_3 ADD a int; ALTER TABLE orders_4 ADD a int`: 4,
+	} {
+		steps, err := f.newRehearser().Apply(t.Context(), f.parseMigration("BEGIN;" + sql + "; COMMIT").Sections[0].SchemaStatements)
+		require.NoError(t, err, sql)
+		assert.Len(t, steps, expectedStepCount, sql)
+	}
 }

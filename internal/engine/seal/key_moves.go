@@ -193,6 +193,18 @@ func (w *MoveWatch) endTransaction() {
 	for _, key := range insertedKeys {
 		netCounts[strings.Join(key, "\x00")]++
 	}
+	// Rows can also exchange their keys, as when a list is deleted and inserted in another order.
+	var firstReusedKey []string
+	for _, key := range insertedKeys {
+		if key == nil || netCounts[strings.Join(key, "\x00")] != 0 || !w.source.CanReplaceKey(key) {
+			continue
+		}
+		if firstReusedKey == nil {
+			firstReusedKey = key
+		} else if !slices.Equal(key, firstReusedKey) {
+			w.addMove(firstReusedKey, key)
+		}
+	}
 	deletedKeys = slices.DeleteFunc(deletedKeys, func(key []string) bool { return key == nil || netCounts[strings.Join(key, "\x00")] >= 0 })
 	insertedKeys = slices.DeleteFunc(insertedKeys, func(key []string) bool {
 		return key == nil || netCounts[strings.Join(key, "\x00")] <= 0 || !w.source.CanReplaceKey(key)

@@ -28,7 +28,7 @@ func TestErrorAfterAnUpgradeIsA503(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, schemaSQL)
 	f := serveDatabase(t, database)
-	database.Exec(t, `ALTER TABLE pgland.proposals RENAME TO renamed_proposals`)
+	database.Exec(t, `SET event_triggers = off; ALTER TABLE pgland.proposals RENAME TO renamed_proposals`)
 	status, _ := f.sendRequest(t, http.MethodGet, "/v1/proposals", f.token)
 	require.Equal(t, http.StatusInternalServerError, status)
 	database.Exec(t, `DELETE FROM pgland.function_set`)

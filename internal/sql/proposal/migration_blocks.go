@@ -112,5 +112,12 @@ func (p *fileParser) describeDataStatement(statement *pg.Node, line int) schemas
 		}
 		return true
 	})
+	syntax.Walk(update.WhereClause, func(node any) bool {
+		if reference, isReference := node.(*pg.ColumnRef); isReference {
+			_, column := syntax.SplitName(reference.Fields)
+			described.HasRowCondition = described.HasRowCondition || !slices.Contains(described.FilledColumns, column)
+		}
+		return true
+	})
 	return described
 }

@@ -48,6 +48,13 @@ type DataStatement struct {
 	FilledColumns   []string
 	// ReadColumns are in the values of an UPDATE.
 	ReadColumns []string
+	// HasRowCondition is true if its WHERE clause names a column other than FilledColumns.
+	HasRowCondition bool
+}
+
+// readsRows reports whether the result of s can depend on values that customers write.
+func (s DataStatement) readsRows() bool {
+	return !s.IsUpdate || s.CallsFunctions || s.HasRowCondition || len(s.ReadColumns) > 0 || len(s.Tables) > 1
 }
 
 // Block follows one transaction block through the sections of a migration. A line is 0 unless there is such a statement.
@@ -77,6 +84,8 @@ type Block struct {
 	// dataLine is that of a data statement that uses an existing table, and tableLines has those by the table's name. writeLines has those that write it.
 	dataLine   int
 	opaqueLine int
+	// readLine is that of such a statement for which [DataStatement.readsRows] is true.
+	readLine   int
 	tableLines map[string]int
 	writeLines map[string]int
 }
@@ -119,6 +128,7 @@ func (s DataStatement) recordsVersion() bool {
 // AddChange takes the block's statements in one data change. An error is a *DivisionError.
 func (b *Block) AddChange(statements []DataStatement) error {
 	earlierDataLine := b.dataLine
+	earlierReadLine := b.readLine
 	isExistingTable := func(name string) bool { return !b.isNewTable(name) }
 	for _, statement := range statements {
 		if statement.recordsVersion() {
@@ -126,11 +136,17 @@ func (b *Block) AddChange(statements []DataStatement) error {
 		}
 		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
 		err := b.checkDataStatement(statement, writesExisting, earlierDataLine)
+		if err == nil && writesExisting && statement.readsRows() {
+			err = b.checkRowReads(statement, earlierReadLine)
+		}
 		if err != nil {
 			return err
 		}
 		if writesExisting || statement.CallsFunctions || slices.ContainsFunc(statement.Tables, isExistingTable) {
 			b.dataLine = cmp.Or(b.dataLine, statement.Line)
+			if statement.readsRows() {
+				b.readLine = cmp.Or(b.readLine, statement.Line)
+			}
 		}
 		if statement.IsOpaque {
 			b.opaqueLine = statement.Line
@@ -170,6 +186,34 @@ func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool,
 		}
 	}
 	return nil
+}
+
+// checkRowReads examines a backfill that reads rows. A customer's write before it must be in no earlier record of those rows: neither missing
+// from an earlier part's copy, nor added to another table by the block's code. earlierReadLine is readLine without the statement's own data change.
+func (b *Block) checkRowReads(statement DataStatement, earlierReadLine int) error {
+	switch {
+	case earlierReadLine > 0:
+		return &DivisionError{earlierReadLine, statement.Line, missedWriteCause}
+	case b.behaviorLine > 0 && b.canWriteOtherTable(statement.WrittenTables, b.behaviorNames, map[string]bool{}):
+		return &DivisionError{b.behaviorLine, statement.Line, bothEffectsCause}
+	}
+	return nil
+}
+
+// canWriteOtherTable reports whether a function with one of names, or one that it calls, has a writing statement and names a relation that is not in tables.
+func (b *Block) canWriteOtherTable(tables, names []string, isVisited map[string]bool) bool {
+	return slices.ContainsFunc(b.Functions, func(function FunctionSource) bool {
+		if !slices.Contains(names, function.Name) || isVisited[function.Name+function.Body] {
+			return false
+		}
+		isVisited[function.Name+function.Body] = true
+		found, err := ListIdentifiers(function.Body)
+		writes := slices.ContainsFunc([]string{"insert", "update", "delete", "merge"}, func(word string) bool { return slices.Contains(found.All, word) })
+		return err != nil || slices.Contains(found.All, "execute") || b.canWriteOtherTable(tables, found.Callable, isVisited) ||
+			writes && slices.ContainsFunc(b.current, func(object Object) bool {
+				return object.Kind == kindRelation && slices.Contains(found.All, object.Name) && !slices.Contains(tables, object.Name)
+			})
+	})
 }
 
 func setLine[Key comparable](lines map[Key]int, key Key, line int) map[Key]int {
@@ -222,7 +266,7 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	steps = combineColumnAdditions(steps, after)
+	steps = b.combineColumnAdditions(steps)
 	return steps, b.checkColumnAdditions(steps)
 }
 
@@ -341,7 +385,11 @@ func formCore(steps []Step, hasFewerRules bool) ([]Step, error) {
 		isUsedLater := slices.ContainsFunc(steps[index+1:], func(later Step) bool {
 			return len(later.Builds) == 0 && later.effect.kind != effectComment && later.usesObjectOf(step)
 		})
+		// The old body of a function can depend on a table's columns, as by returning its row type.
+		precedesReplacement := len(step.effect.extendedTables) > 0 && len(step.Builds) == 0 && slices.ContainsFunc(steps[index+1:], Step.replacesFunction)
 		switch {
+		case precedesReplacement:
+			core = append(core, step)
 		case len(core) == 0 && !step.effect.startsCore(), isIndependent && (step.effect.kind == effectAddition || step.effect.kind == effectRule):
 			before = append(before, step)
 		case step.effect.kind == effectComment && len(after) > 0, len(step.Builds) > 0 && !hasFewerRules && !isReplacement && !isUsedLater:
@@ -372,6 +420,13 @@ func (s Step) definesUpsert() bool {
 		body, _ := syntax.GetDoBlock(&pg.DoStmt{Args: tree.GetCreateFunctionStmt().GetOptions()})
 		found, _ := ListIdentifiers(sql + ";" + body)
 		return tree.GetCreateFunctionStmt() != nil && slices.Contains(found.All, "conflict")
+	})
+}
+
+func (s Step) replacesFunction() bool {
+	return s.effect.kind == effectBehavior && slices.ContainsFunc(s.Commit.Statements, func(sql string) bool {
+		tree, _ := parseStatement(sql) // Plan has parsed it.
+		return tree.GetCreateFunctionStmt() != nil
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// maxSimilarTableCount is the most tables that are taken for a table and its copies. More with equal columns are those of tenants or shards.
+const maxSimilarTableCount = 3
+
 // listColumnNames returns the column names of each table by its OID, in their order. Each name is between two NUL bytes.
 func listColumnNames(objects []Object) map[uint32]string {
 	getNumber := func(column Object) int {
@@ -30,14 +33,27 @@ func canCopyRows(columnNames map[uint32]string, left, right uint32) bool {
 	return left != right && (strings.Contains(columnNames[left], columnNames[right]) || strings.Contains(columnNames[right], columnNames[left]))
 }
 
-// combineColumnAdditions combines the steps that add columns to two tables, if in after one table has all the other's columns consecutively.
-func combineColumnAdditions(steps []Step, after []Object) []Step {
-	columnNames := listColumnNames(after)
+// combineColumnAdditions combines the steps that add columns to two tables, if one then has all the other's columns consecutively, or a trigger copies rows between them.
+func (b *Block) combineColumnAdditions(steps []Step) []Step {
+	columnNames := listColumnNames(b.current)
 	var extendedTables []uint32
 	for _, step := range steps {
 		extendedTables = append(extendedTables, step.effect.extendedTables...)
 	}
-	canCopy := func(left, right uint32) bool { return canCopyRows(columnNames, left, right) }
+	extendedTables = slices.Compact(slices.Sorted(slices.Values(extendedTables)))
+	isCopied := map[[2]uint32]bool{}
+	for _, left := range extendedTables {
+		similarTables := slices.DeleteFunc(slices.Clone(extendedTables), func(right uint32) bool { return !canCopyRows(columnNames, left, right) })
+		for _, right := range extendedTables {
+			isSimilar := slices.Contains(similarTables, right)
+			if isSimilar && len(similarTables) < maxSimilarTableCount || left != right && b.hasCopyingTrigger(left, right, isSimilar) {
+				isCopied[[2]uint32{left, right}] = true
+			}
+		}
+	}
+	canCopy := func(left, right uint32) bool {
+		return isCopied[[2]uint32{left, right}] || isCopied[[2]uint32{right, left}]
+	}
 	isRelated := func(earlier, later Step) bool {
 		return slices.ContainsFunc(earlier.effect.extendedTables, func(left uint32) bool {
 			return slices.ContainsFunc(later.effect.extendedTables, func(right uint32) bool {
@@ -79,7 +95,8 @@ func (b *Block) checkColumnAdditions(steps []Step) error {
 		for _, later := range step.effect.extendedTables {
 			for earlier, line := range b.extensionLines {
 				isSeparate := !slices.Contains(step.effect.extendedTables, earlier)
-				if isSeparate && canCopyRows(columnNames, earlier, later) && (b.hasCopyingTrigger(earlier, later) || b.hasCopyingTrigger(later, earlier)) {
+				isSimilar := canCopyRows(columnNames, earlier, later)
+				if isSeparate && (b.hasCopyingTrigger(earlier, later, isSimilar) || b.hasCopyingTrigger(later, earlier, isSimilar)) {
 					return &DivisionError{line, step.Line, "a trigger that copies rows between their tables could fail a customer's write between them"}
 				}
 			}
@@ -92,14 +109,19 @@ func (b *Block) checkColumnAdditions(steps []Step) error {
 }
 
 // hasCopyingTrigger reports whether the function of a trigger of the table source names the table target, and has a star.
-func (b *Block) hasCopyingTrigger(source, target uint32) bool {
+// Unless their columns are similar, that must be a row's, as in NEW.*, which copies by position.
+func (b *Block) hasCopyingTrigger(source, target uint32, isSimilar bool) bool {
+	star := ".*"
+	if isSimilar {
+		star = "*"
+	}
 	return slices.ContainsFunc(b.current, func(trigger Object) bool {
 		if trigger.Kind != kindTrigger || trigger.TableOID != source {
 			return false
 		}
 		_, name := parseTrigger(trigger)
 		return slices.ContainsFunc(b.Functions, func(function FunctionSource) bool {
-			if function.Name != name || !strings.Contains(function.Body, "*") {
+			if function.Name != name || !strings.Contains(function.Body, star) {
 				return false
 			}
 			found, _ := ListIdentifiers(function.Body) // Code that cannot be scanned names no table.

@@ -24,6 +24,8 @@ var roleMutex sync.Mutex
 // serversWithLogins has each *postgres.Instance on which an installation has created pgland's logins.
 var serversWithLogins sync.Map
 
+var keepLogins sync.Once
+
 // Database is a test database with pgland installed.
 type Database struct {
 	*pgtest.Database
@@ -35,7 +37,12 @@ type Database struct {
 // installs pgland.
 func NewDatabase(t testing.TB, schemaSQL string) *Database {
 	t.Helper()
-	return InstallInto(t, pgtest.NewDatabase(t), schemaSQL)
+	installed := InstallInto(t, pgtest.NewDatabase(t), schemaSQL)
+	// Tests share this server. A test's Uninstall would drop the logins if no other database referred to them.
+	keepLogins.Do(func() {
+		installed.Exec(t, `GRANT CONNECT ON DATABASE template1 TO `+install.ServiceRole+`, `+install.RunnerPrefix+AppRole)
+	})
+	return installed
 }
 
 // InstallInto is NewDatabase for an existing database, such as the one on the

@@ -1,0 +1,11 @@
+# A series missed rows that a customer reordered
+
+**Found by** an independent model tester. One transaction deleted a list with the key `(list_id, position)` and inserted it in another order, across the series' bound. Ten rows were changed twice, and ten missed.
+
+**Cause.** A key that a transaction both deletes and inserts counted as unchanged.
+
+**Fix.** Two or more such keys count as moves between them.
+
+**Cost.** A transaction that only replaces rows on both sides of the bound also stops the series.
+
+**Tests.** The test of key changes in `test/series_key_change_test.go`, whose case of two reinserted keys now expects `drift`.
