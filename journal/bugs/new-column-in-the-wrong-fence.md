@@ -4,7 +4,7 @@
 
 **Cause.** Tables were related only by their column names, and a column never joined a later function's fence.
 
-**Fix.** A trigger with `NEW.*` relates two tables whatever their names, and equal names relate at most three. A column joins the fence of a function that the block replaces after it.
+**Fix.** A trigger with `NEW.*` relates two tables whatever their names, and equal names relate at most three. A trigger with dynamic SQL relates tables with equal names (`TestBackfillCannotSeparateTheColumnsOfATableAndItsDynamicHistory`). A column joins the fence of a function that the block replaces after it.
 
 **Cost.** An application's own `INSERT ... SELECT *` between two of four similar tables can fail between their parts.
 

@@ -112,3 +112,11 @@ func TestSequenceOfAnotherSchemaWithTheSameNameIsNotLocked(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestColumnThatASequenceHasOutgrownDoesNotLimitIt(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE invoices (number bigserial PRIMARY KEY); SELECT setval('invoices_number_seq', 3e9::bigint);
+		CREATE TABLE old_invoices (number int DEFAULT nextval('invoices_number_seq'))`)
+	var hasValues bool
+	require.NoError(t, f.lander.Pool.QueryRow(t.Context(), `SELECT remaining_count > 1e18 FROM pgland.count_remaining_values('{invoices_number_seq}', '{}', false)`).Scan(&hasValues))
+	assert.True(t, hasValues)
+}

@@ -44,6 +44,7 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"sequence and default":        {"CREATE SEQUENCE numbers;\nSELECT setval('numbers', (SELECT max(id) FROM events));\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');", 4, 5},
 		"default and sequence":        {"CREATE SEQUENCE numbers;\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');\nSELECT setval('numbers', 100);", 4, 5},
 		"replaced default":            {"ALTER TABLE events ADD status text NOT NULL DEFAULT 'new';\nUPDATE events SET status = 'pending';\nALTER TABLE events ALTER status SET DEFAULT 'pending';", 4, 5},
+		"default and a DO block":      {"CREATE SEQUENCE numbers;\nALTER TABLE events ALTER id SET DEFAULT nextval('numbers');\nDO $$ BEGIN PERFORM setval('numbers', 100); END $$;", 4, 5},
 		"trigger and constants":       {"CREATE TABLE rates (fee int);\n" + newTriggerSQL + "\nINSERT INTO rates VALUES (7);", 4, 5},
 		"suspended key and a trigger": {"ALTER TABLE accounts DROP CONSTRAINT own_plan;\nUPDATE accounts SET plan_id = 2;\nALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;", 3, 4},
 		"counter and backfill": {"ALTER TABLE plans ADD use_count int; CREATE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET use_count = coalesce(use_count, 0) + 1; RETURN NULL; END';\n" +
@@ -375,6 +376,16 @@ func TestBackfillThatReadsRowsFollowsNoOtherRecordOfThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackfillCannotSeparateTheColumnsOfATableAndItsDynamicHistory(t *testing.T) {
+	f := newFixture(t)
+	runPsql(t, f.branch, `CREATE TABLE plans_history (LIKE plans);
+		CREATE FUNCTION write_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  EXECUTE format('INSERT INTO %I SELECT ($1).*', TG_TABLE_NAME || '_history') USING NEW; RETURN NULL; END $$;
+		CREATE TRIGGER write_history AFTER INSERT ON plans FOR EACH ROW EXECUTE FUNCTION write_history()`)
+	err := f.rehearseMigration(`BEGIN; ALTER TABLE plans ADD note text; UPDATE plans SET note = ''; ALTER TABLE plans_history ADD note text; COMMIT`)
+	require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "a trigger that copies rows")
 }
 
 func TestNewColumnSharesAFenceOnlyWithWhatDependsOnIt(t *testing.T) {

@@ -115,7 +115,7 @@ func (p *fileParser) describeDataStatement(statement *pg.Node, line int) schemas
 	syntax.Walk(update.WhereClause, func(node any) bool {
 		if reference, isReference := node.(*pg.ColumnRef); isReference {
 			_, column := syntax.SplitName(reference.Fields)
-			described.HasRowCondition = described.HasRowCondition || !slices.Contains(described.FilledColumns, column)
+			described.ConditionColumns = append(described.ConditionColumns, column)
 		}
 		return true
 	})

@@ -48,13 +48,8 @@ type DataStatement struct {
 	FilledColumns   []string
 	// ReadColumns are in the values of an UPDATE.
 	ReadColumns []string
-	// HasRowCondition is true if its WHERE clause names a column other than FilledColumns.
-	HasRowCondition bool
-}
-
-// readsRows reports whether the result of s can depend on values that customers write.
-func (s DataStatement) readsRows() bool {
-	return !s.IsUpdate || s.CallsFunctions || s.HasRowCondition || len(s.ReadColumns) > 0 || len(s.Tables) > 1
+	// ConditionColumns are in its WHERE clause.
+	ConditionColumns []string
 }
 
 // Block follows one transaction block through the sections of a migration. A line is 0 unless there is such a statement.
@@ -84,7 +79,7 @@ type Block struct {
 	// dataLine is that of a data statement that uses an existing table, and tableLines has those by the table's name. writeLines has those that write it.
 	dataLine   int
 	opaqueLine int
-	// readLine is that of such a statement for which [DataStatement.readsRows] is true.
+	// readLine is that of such a statement for which [Block.readsRows] is true.
 	readLine   int
 	tableLines map[string]int
 	writeLines map[string]int
@@ -136,7 +131,7 @@ func (b *Block) AddChange(statements []DataStatement) error {
 		}
 		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
 		err := b.checkDataStatement(statement, writesExisting, earlierDataLine)
-		if err == nil && writesExisting && statement.readsRows() {
+		if err == nil && writesExisting && b.readsRows(statement) {
 			err = b.checkRowReads(statement, earlierReadLine)
 		}
 		if err != nil {
@@ -144,7 +139,7 @@ func (b *Block) AddChange(statements []DataStatement) error {
 		}
 		if writesExisting || statement.CallsFunctions || slices.ContainsFunc(statement.Tables, isExistingTable) {
 			b.dataLine = cmp.Or(b.dataLine, statement.Line)
-			if statement.readsRows() {
+			if b.readsRows(statement) {
 				b.readLine = cmp.Or(b.readLine, statement.Line)
 			}
 		}
@@ -171,7 +166,7 @@ func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool,
 	switch liveLine := cmp.Or(b.behaviorLine, b.statefulDefaultLine); {
 	case b.removalLine > 0:
 		return &DivisionError{b.removalLine, statement.Line, fewerRulesCause}
-	case !writesExisting && liveLine > 0:
+	case !writesExisting && liveLine > 0, statement.IsOpaque && b.behaviorLine == 0 && liveLine > 0:
 		return &DivisionError{liveLine, statement.Line, "a customer's write between them could use a table or a sequence that is not filled yet"}
 	case b.viewLine > 0 || b.behaviorLine > 0 && !fillsOnlyNewColumns:
 		return &DivisionError{cmp.Or(b.viewLine, b.behaviorLine), statement.Line, bothEffectsCause}
@@ -186,6 +181,22 @@ func (b *Block) checkDataStatement(statement DataStatement, writesExisting bool,
 		}
 	}
 	return nil
+}
+
+// readsRows reports whether the result of statement can depend on values that customers write, other than a primary key.
+func (b *Block) readsRows(statement DataStatement) bool {
+	if !statement.IsUpdate || statement.CallsFunctions || len(statement.Tables) > 1 {
+		return true
+	}
+	harmlessColumns := statement.FilledColumns
+	for _, object := range b.current {
+		if object.Kind == kindPrimaryKey && object.Table == statement.WrittenTables[0] {
+			key, _, _ := strings.Cut(strings.TrimPrefix(object.Definition, "PRIMARY KEY"), " INCLUDE ")
+			found, _ := ListIdentifiers(key) // After an error, no column is a key.
+			harmlessColumns = slices.Concat(harmlessColumns, found.All)
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(statement.ReadColumns, statement.ConditionColumns), func(column string) bool { return !slices.Contains(harmlessColumns, column) })
 }
 
 // checkRowReads examines a backfill that reads rows. A customer's write before it must be in no earlier record of those rows: neither missing

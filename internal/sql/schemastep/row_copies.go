@@ -109,7 +109,7 @@ func (b *Block) checkColumnAdditions(steps []Step) error {
 }
 
 // hasCopyingTrigger reports whether the function of a trigger of the table source names the table target, and has a star.
-// Unless their columns are similar, that must be a row's, as in NEW.*, which copies by position.
+// Unless their columns are similar, that must be a row's, as in NEW.*, which copies by position. Dynamic SQL can name any similar table.
 func (b *Block) hasCopyingTrigger(source, target uint32, isSimilar bool) bool {
 	star := ".*"
 	if isSimilar {
@@ -125,7 +125,7 @@ func (b *Block) hasCopyingTrigger(source, target uint32, isSimilar bool) bool {
 				return false
 			}
 			found, _ := ListIdentifiers(function.Body) // Code that cannot be scanned names no table.
-			return slices.ContainsFunc(b.current, func(table Object) bool { return table.TableOID == target && slices.Contains(found.All, table.Table) })
+			return isSimilar && slices.Contains(found.All, "execute") || slices.ContainsFunc(b.current, func(table Object) bool { return table.TableOID == target && slices.Contains(found.All, table.Table) })
 		})
 	})
 }

@@ -17,8 +17,9 @@ BEGIN
         AND (lower(btrim(split_part(relname, '.', -1), '" ')) = ANY (names) OR includes_columns AND seqrelid IN (TABLE columns))
         AND (seqrelid IN (TABLE columns) OR relname NOT IN (SELECT relname FROM columns JOIN pg_class ON oid = sequence_oid)))
     SELECT seqrelid::regclass::text, floor((CASE WHEN seqincrement < 0 THEN seqmin ELSE least(seqmax, (
-        SELECT min(CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END)
-        FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid)) END - pgland.get_sequence_position(definition)) / seqincrement)
+        SELECT min(max_value)
+        FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum,
+          LATERAL (SELECT CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END) limits (max_value)
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND (adrelid = ANY (table_oids) OR max_value >= pgland.get_sequence_position(definition)))) END - pgland.get_sequence_position(definition)) / seqincrement)
     FROM selected;
 END $$;
