@@ -24,7 +24,7 @@ func (h *harness) setPolicy(isRequired bool, rules approval.RuleSet) {
 func TestRequirementCoversAMigrationThatAffectsItsTableIndirectly(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	h.execute(`GRANT CREATE ON SCHEMA public TO app; BEGIN; SET LOCAL ROLE app;
+	h.execute(`CREATE SCHEMA tenant AUTHORIZATION app; GRANT CREATE ON SCHEMA public TO app; BEGIN; SET LOCAL ROLE app;
 		CREATE TYPE side AS ENUM ('debit'); CREATE DOMAIN required_side AS side NOT NULL;
 		CREATE TYPE tag AS ENUM ('a'); CREATE TYPE tagged AS (tags tag[]); CREATE TYPE mood AS ENUM ('b'); CREATE TYPE shade AS ENUM ('c');
 		CREATE TABLE shades (value shade);
@@ -37,7 +37,11 @@ func TestRequirementCoversAMigrationThatAffectsItsTableIndirectly(t *testing.T) 
 		CREATE TABLE ledger (id int PRIMARY KEY, side required_side, labels tagged, shading shades, fee int DEFAULT get_default());
 		CREATE FUNCTION get_bucket_count() RETURNS int IMMUTABLE RETURN 4;
 		CREATE FUNCTION get_bucket(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id % public.get_bucket_count()'; CREATE INDEX ON ledger (get_bucket(id));
-		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.fee := COMPUTE_FEE(NEW.id); RETURN NEW; END $$;
+		CREATE TYPE tier AS ENUM ('d'); CREATE TABLE customers (level tier, rank int DEFAULT compute_fees());
+		CREATE TYPE zone AS ENUM ('e'); CREATE TABLE regions (area zone); CREATE VIEW local_regions AS SELECT 1 FROM regions WHERE area::text = 'e';
+		CREATE TYPE unit AS ENUM ('f'); CREATE TYPE quantity AS (measure unit);
+		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE total quantity;
+		  BEGIN PERFORM FROM customers, local_regions WHERE level = 'd'; NEW.fee := COMPUTE_FEE(NEW.id); RETURN NEW; END $$;
 		CREATE TRIGGER set_fee BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION set_fee();
 		CREATE TABLE notes (id int PRIMARY KEY, ledger_id int CONSTRAINT note_entry REFERENCES ledger, mood mood, rank int DEFAULT compute_fees()); COMMIT`)
 	h.setPolicy(false, approval.RuleSet{Requirements: []approval.Requirement{{Name: "ledger", Tables: []string{"ledger"}}}})
@@ -53,6 +57,13 @@ func TestRequirementCoversAMigrationThatAffectsItsTableIndirectly(t *testing.T) 
 		`ALTER TYPE tag RENAME VALUE 'a' TO 'z'`:                                       true,
 		`ALTER TYPE shade RENAME VALUE 'c' TO 'z'`:                                     true,
 		`CREATE TABLE disputes (id int PRIMARY KEY REFERENCES ledger)`:                 true,
+		`ALTER TYPE tier RENAME VALUE 'd' TO 'z'`:                                      true,
+		`ALTER TYPE zone RENAME VALUE 'e' TO 'z'`:                                      true,
+		`ALTER TYPE unit RENAME VALUE 'f' TO 'z'`:                                      true,
+		`CREATE VIEW tenant.minimums AS SELECT 0 AS value`:                             true,
+		`CREATE TABLE tenant.customers (level text)`:                                   true,
+		`CREATE TABLE tenant.invoices (id int PRIMARY KEY)`:                            false,
+		`ALTER TABLE customers ADD name text`:                                          false,
 		`ALTER TABLE notes DROP CONSTRAINT note_entry`:                                 true,
 		`CREATE OR REPLACE FUNCTION compute_fees() RETURNS int RETURN 0`:               false,
 		`CREATE FUNCTION get_other() RETURNS int RETURN 0`:                             false,
@@ -92,6 +103,32 @@ func TestRuleCoversNotificationsOnlyByTheDestinationNotify(t *testing.T) {
 	h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{rule}})
 	for _, id := range ids {
 		assert.Contains(t, h.getProposalJSON(id), `"rule":"small"`)
+	}
+}
+
+func TestRuleDoesNotCoverANotificationOfALaterTrigger(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY jobs; RETURN NULL; END $$`)
+	rehearseBeforeTrigger := func(isRequired bool, destinations ...string) string {
+		h.execute(`DROP TRIGGER IF EXISTS announce ON accounts`)
+		rule := approval.Rule{Name: "small", Principals: []string{"*"}, Tables: []string{"*"}, Destinations: destinations, MaxRows: 20}
+		h.setPolicy(isRequired, approval.RuleSet{Rules: []approval.Rule{rule}})
+		id := h.rehearseAfter("", `UPDATE accounts SET balance = balance + 1 WHERE id = 1`).ID
+		h.execute(`CREATE TRIGGER announce AFTER UPDATE ON accounts EXECUTE FUNCTION announce()`)
+		return id
+	}
+	h.landWithReason(rehearseBeforeTrigger(true), model.ReasonDrift)
+	for _, isRequired := range []bool{true, false} {
+		destination := "webhook"
+		if isRequired {
+			destination = "notify"
+		}
+		id := rehearseBeforeTrigger(isRequired, destination)
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL(`SELECT state IN ('landed', 'refused') FROM pgland.proposals WHERE id = $1`, id)
+		assert.Zero(t, h.queryInteger(`SELECT count(*) FROM pgland.proposals WHERE state = 'refused' AND id = '`+id+`'`), destination)
 	}
 }
 
@@ -184,6 +221,22 @@ func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
 	assert.Contains(t, h.runSource(`UPDATE users SET plan = 'unique' WHERE id = 1`).Verdict.Refusal.Message, secretText)
 }
 
+func TestDefinerShowsNoValueThatAnotherDefinerReturned(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	agent := h.newAgentClient()
+	h.execute(`CREATE ROLE billing;
+		CREATE FUNCTION get_email() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT email FROM users WHERE id = 1';
+		REVOKE ALL ON FUNCTION get_email FROM public; GRANT EXECUTE ON FUNCTION get_email TO billing;
+		CREATE FUNCTION find_customer() RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RAISE '% is not a customer', get_email() USING TABLE = get_email(); END $$;
+		ALTER FUNCTION find_customer OWNER TO billing`)
+	refused, err := agent.Rehearse(h.ctx, client.Submission{Source: `SELECT find_customer()`}, nil)
+	require.NoError(t, err)
+	responses := h.readAllResponses(agent, refused.ID)
+	assert.NotContains(t, responses, secretText)
+	assert.Contains(t, responses, "the details are hidden")
+}
+
 func TestRetriedErrorOfAFunctionShowsNoValue(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
@@ -230,6 +283,7 @@ func TestRevokeHidesRefusalsFailingRowsAndPayloads(t *testing.T) {
 		"check":     h.runSource("UPDATE accounts SET balance = balance + 1;\n-- pgland:check c\nSELECT email FROM subscribers").ID,
 		"effect":    h.requireLanded(updateSQL + "-- pgland:effect webhook\nSELECT email AS idempotency_key, to_jsonb(s) AS payload FROM subscribers s").ID,
 	}
+	ids["effect conflict"] = h.runSource(updateSQL + "-- pgland:effect webhook\nSELECT email AS idempotency_key, to_jsonb(0) AS payload FROM subscribers").ID
 	assertVisibility := func(sql string, isVisible bool) {
 		h.execute(sql)
 		for name, id := range ids {

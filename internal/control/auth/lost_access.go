@@ -64,6 +64,7 @@ func RemoveTextsAfterLostAccess(ctx context.Context, database catalog.Querier, p
 		}
 		if canQuoteRows {
 			refusal.Message = "the details " + describeLostAccess(proposal.Role, lost.usedObject)
+			refusal.Keys = nil
 		}
 	}
 	for _, detail := range details {

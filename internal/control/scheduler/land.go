@@ -75,6 +75,12 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if j.newest.report.Result.MayNotify && !j.first.report.Result.MayNotify {
+		err = j.Store.CheckRuleCoversNotifications(ctx, j.ProposalID)
+		if err != nil {
+			return err
+		}
+	}
 	// A landing keeps its branch between attempts, so it must not use up those of its submitter's rehearsals.
 	principal := j.Submitter + " (landings)"
 	request := landing.Request{

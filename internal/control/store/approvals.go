@@ -70,6 +70,25 @@ func (s *Store) Approve(ctx context.Context, id, approver, reviewHash string) (m
 	return model.Proposal{}, ErrNotApprovable
 }
 
+// CheckRuleCoversNotifications returns a *model.Refusal if only a rule has approved the proposal id, and that rule lacks the destination "notify".
+func (s *Store) CheckRuleCoversNotifications(ctx context.Context, id string) error {
+	var rule string
+	err := s.pool.QueryRow(ctx, `
+		SELECT rule_name FROM pgland.find_stored_approval($1) WHERE rule_name IS NOT NULL AND pgland.list_approvers($1) = '{}'
+		  AND NOT EXISTS (SELECT FROM pgland.approval_rules WHERE name = rule_name AND destinations && ARRAY['notify', '*'])`, id).Scan(&rule)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil
+	case err != nil:
+		return fmt.Errorf("read the rule that approved proposal %s: %w", id, err)
+	}
+	return &model.Refusal{
+		Reason:  model.ReasonDrift,
+		Message: fmt.Sprintf("the proposal can now send notifications, which its report did not show and the rule %q does not cover", rule),
+		Hint:    "Submit the proposal again to review the current result.",
+	}
+}
+
 // needsApprovalCondition is that of model.Proposal.NeedsApproval, for the proposal p.
 const needsApprovalCondition = `p.state IN ('rehearsed', 'sealing', 'landing') AND CASE
 	WHEN p.state = 'rehearsed' AND p.series_id IS NULL THEN pgland.get_approval(p.id) ->> 'state' = 'pending'

@@ -39,10 +39,16 @@ func (s *Store) removeUnreadableErrorText(ctx context.Context, proposalID string
 	}
 	// PostgreSQL's message for a violated constraint has only names.
 	hasValueInMessage := isComputed(failure.Message) && (failure.IsRaised || !pgerrcode.IsIntegrityConstraintViolation(refusal.SQLState))
-	if table == "" || !hasValueInMessage && !isComputed(failure.Detail) && !isComputed(failure.Hint) {
+	if table == "" {
 		return refusal, nil
 	}
 	removed := *refusal
+	if failure.IsRaised { // The options TABLE and SCHEMA of RAISE accept any value.
+		removed.Table = ""
+	}
+	if !hasValueInMessage && !isComputed(failure.Detail) && !isComputed(failure.Hint) {
+		return &removed, nil
+	}
 	removed.Message, _, _ = strings.Cut(refusal.Message, " failed: ")
 	removed.Message += " failed: "
 	if !hasValueInMessage {

@@ -25,7 +25,8 @@ const (
 		p.submitter, coalesce(p.acts_for, ''), p.role_name, p.land_requested_by IS NOT NULL, p.submitted_at, p.deadline,
 		CASE WHEN p.state = 'rehearsed' AND p.series_id IS NULL OR pgland.is_started_without_approvers(p.id, p.state, p.strategy) THEN pgland.get_approval(p.id)
 		  ELSE (SELECT pgland.describe_approval(a) || CASE WHEN p.lacked_approval THEN '{"state": "insufficient"}' ELSE '{}' END::jsonb
-		    FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id) ORDER BY approved_at DESC LIMIT 1) END,
+		    FROM pgland.approvals a WHERE proposal_id = coalesce(p.series_id, p.id)
+		      AND (SELECT approved_at <> ALL (lapsed_approval_times) FROM pgland.proposals WHERE id = a.proposal_id) ORDER BY approved_at DESC LIMIT 1) END,
 		v.confirmed IS FALSE, r.confirmed IS FALSE, coalesce(p.after_id, ''),
 		p.after_id IS NOT NULL AND p.state IN ('queued', 'rehearsed') AND NOT pgland.is_unblocked(p.after_id, NULL),
 		CASE p.strategy WHEN 'series' THEN pgland.describe_series(p.id) END,

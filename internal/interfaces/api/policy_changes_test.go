@@ -72,6 +72,28 @@ func TestRefusedProposalIsNotShownAsApprovedWithoutItsApprovers(t *testing.T) {
 	assert.Equal(t, model.ApprovalApproved, f.getProposal(t, second.ID).Approval.State)
 }
 
+func TestApprovalThatLapsedBeforeASeriesStartedMeetsNoLaterRequirement(t *testing.T) {
+	t.Parallel()
+	f := newReviewFixture(t)
+	proposal := f.approveAs(t, "lin", f.rehearse(t, client.Submission{Source: validSource}, newResult(1)))
+	f.approveAs(t, "max", proposal)
+	f.Exec(t, `UPDATE pgland.tokens SET revoked_at = now() WHERE principal = 'max'; UPDATE pgland.proposals SET strategy = 'series'`)
+	started, err := f.client.RequestLanding(t.Context(), proposal.ID)
+	require.NoError(t, err)
+	require.Equal(t, model.StateSealing, started.State)
+	assert.Equal(t, "lin", started.Approval.Approver)
+
+	f.Exec(t, `UPDATE pgland.tokens SET revoked_at = now() WHERE principal = 'lin'`)
+	f.setRequirement(t, approval.Requirement{Tables: []string{"accounts"}, ApproverCount: 2})
+	held := f.getProposal(t, proposal.ID)
+	assert.Equal(t, model.ApprovalPending, held.Approval.State)
+	assert.Equal(t, []string{"lin"}, held.Approval.Approvers)
+
+	_, err = f.client.Cancel(t.Context(), proposal.ID)
+	require.NoError(t, err)
+	assert.EqualValues(t, "insufficient", f.getProposal(t, proposal.ID).Approval.State)
+}
+
 func TestRequirementFollowsATableThatIsRenamedAndThenRebuilt(t *testing.T) {
 	t.Parallel()
 	f := newReviewFixture(t)

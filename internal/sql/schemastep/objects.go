@@ -212,7 +212,7 @@ func ListChangedTables(initial, current []Object) (oids []uint32) {
 type IndirectChanges struct {
 	// FunctionOIDs, TypeOIDs and ViewOIDs have the objects that existed before the statement, and were changed.
 	FunctionOIDs, TypeOIDs, ViewOIDs []uint32
-	// Names has their names, and those of new functions, which can take over calls.
+	// Names has their names, and those of new functions, relations and types, which can precede others in a search path.
 	Names []string
 	// ReferencedOIDs has the tables that the added, altered and dropped foreign keys reference.
 	ReferencedOIDs []uint32
@@ -237,6 +237,7 @@ func (o Observation) ListIndirectChanges() (changes IndirectChanges) {
 			changes.TypeOIDs = append(changes.TypeOIDs, object.OID)
 		case object.Kind == kindRelation && object.Definition == "v" && isOld:
 			changes.ViewOIDs = append(changes.ViewOIDs, object.OID)
+		case (object.Kind == kindRelation || object.Kind == kindType) && before[object.getKey()].Kind == "":
 		case object.Kind != kindFunction:
 			continue
 		}

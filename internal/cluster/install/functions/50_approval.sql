@@ -110,7 +110,7 @@ BEGIN
 END $$;
 
 -- Returns the stored approvals that count. A token that was created after an approval does not revive it.
--- They stop lapsing when the landing starts, unless it starts during its hold.
+-- They stop lapsing when the landing starts, unless it starts during its hold. Those that had lapsed by then do not count again.
 CREATE OR REPLACE FUNCTION pgland.list_valid_approvals(proposal text) RETURNS SETOF pgland.approvals
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -118,7 +118,8 @@ BEGIN
   WHERE proposal_id = proposal AND review_hash = pgland.get_review_hash(proposal)
     AND NOT EXISTS (SELECT FROM pgland.proposals WHERE id = proposal
                       AND pgland.fold_name(approver) IN (pgland.fold_name(submitter), pgland.fold_name(acts_for)))
-    AND ((SELECT state IN ('landed', 'refused') OR state <> 'rehearsed' AND staged_for IS NULL FROM pgland.proposals WHERE id = proposal)
+    AND ((SELECT (state IN ('landed', 'refused') OR state <> 'rehearsed' AND staged_for IS NULL) AND approved_at <> ALL (lapsed_approval_times)
+          FROM pgland.proposals WHERE id = proposal)
       OR rule_name IS NOT NULL AND rule_name = pgland.find_approval_rule(proposal) OR EXISTS (
       SELECT FROM pgland.tokens WHERE principal = approver AND 'approve' = ANY (scopes) AND created_at <= approved_at
         AND revoked_at IS NULL AND (expires_at > now()) IS NOT FALSE
@@ -223,7 +224,9 @@ BEGIN
   UPDATE pgland.proposals SET state = 'sealing', deadline = now() + landing_timeout, version = version + 1,
       land_requested_at = CASE WHEN after_id IS NULL THEN land_requested_at ELSE now() END,
       held_since = CASE WHEN timing.may_stage THEN held_since END, staged_for = CASE WHEN timing.may_stage THEN timing.changes_at END,
-      recheck_at = CASE WHEN timing.may_stage THEN recheck_at ELSE timing.changes_at END, policy_version = checked_version
+      recheck_at = CASE WHEN timing.may_stage THEN recheck_at ELSE timing.changes_at END, policy_version = checked_version,
+      lapsed_approval_times = ARRAY(SELECT approved_at FROM pgland.approvals WHERE proposal_id = proposal AND approver IS NOT NULL
+                                      AND approved_at NOT IN (SELECT approved_at FROM pgland.list_valid_approvals(proposal)))
     WHERE id = proposal AND state = 'rehearsed';
 END $$;
 
@@ -245,10 +248,11 @@ CREATE TRIGGER require_approval BEFORE UPDATE OF state ON pgland.proposals FOR E
 CREATE OR REPLACE FUNCTION pgland.record_lacking_approval() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF EXISTS (SELECT FROM pgland.approvals WHERE proposal_id = NEW.id) THEN
-    NEW.lacked_approval := pgland.get_approval(NEW.id) ->> 'state' = 'pending';
+    NEW.lacked_approval := CASE OLD.state WHEN 'rehearsed' THEN pgland.get_approval(NEW.id) ->> 'state' = 'pending'
+      ELSE pgland.is_started_without_approvers(OLD.id, OLD.state, OLD.strategy) END;
   END IF;
   RETURN NEW;
 END $$;
 
 CREATE TRIGGER record_lacking_approval BEFORE UPDATE OF state ON pgland.proposals FOR EACH ROW
-  WHEN (OLD.state = 'rehearsed' AND NEW.state = 'refused') EXECUTE FUNCTION pgland.record_lacking_approval();
+  WHEN ((OLD.state = 'rehearsed' OR OLD.strategy = 'series' AND OLD.state <> 'refused') AND NEW.state = 'refused') EXECUTE FUNCTION pgland.record_lacking_approval();

@@ -14,7 +14,7 @@ BEGIN
 END $$;
 
 -- Returns the tables whose columns, triggers, indexes, defaults, constraints, rules or policies can use one of the given objects, at any depth.
--- names has the names of those objects and of new functions. Dynamic SQL and a language that is not analyzed can call any of function_oids.
+-- names has the names of those objects and of new functions, relations and types. Dynamic SQL and a language that is not analyzed can call any of function_oids.
 CREATE OR REPLACE FUNCTION pgland.list_dependent_tables(function_oids oid[], type_oids oid[], view_oids oid[], names name[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
@@ -26,7 +26,7 @@ BEGIN
     named_uses (class_oid, object_oid, user_oid) AS MATERIALIZED (
       SELECT DISTINCT class_oid, object_oid, user_oid FROM (SELECT oid, unnest(words) FROM code) uses (user_oid, name) JOIN (
         SELECT tableoid, oid, proname FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype
-        UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE oid >= 16384 AND relkind = 'v'
+        UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')
         UNION ALL SELECT tableoid, oid, typname FROM pg_type WHERE oid >= 16384 AND typtype = 'd') used (class_oid, object_oid, name) USING (name)),
     dependents (class_oid, object_oid) AS (
       SELECT 'pg_proc'::regclass::oid, unnest(function_oids)
@@ -48,6 +48,14 @@ BEGIN
         WHERE d.class_oid = 'pg_class'::regclass AND c.oid = d.object_oid AND relkind IN ('r', 'p')
         UNION ALL
         SELECT 'pg_proc'::regclass, user_oid FROM named_uses u WHERE (u.class_oid, u.object_oid) = (d.class_oid, d.object_oid)
+        UNION ALL
+        -- Code can read a column of a changed type without naming that type.
+        SELECT readers.* FROM pg_depend typed JOIN pg_class c ON c.oid = typed.objid, LATERAL (
+          SELECT 'pg_proc'::regclass::oid, code.oid FROM code WHERE relname = ANY (words)
+          UNION ALL
+          SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid = typed.objsubid) readers
+        WHERE d.class_oid = 'pg_type'::regclass AND (typed.refclassid, typed.refobjid) = (d.class_oid, d.object_oid)
+          AND typed.classid = 'pg_class'::regclass AND typed.objsubid > 0
         UNION ALL
         SELECT 'pg_proc'::regclass, code.oid FROM pg_operator o, code
         WHERE d.class_oid = 'pg_operator'::regclass AND o.oid = d.object_oid AND strpos(prosrc, oprname::text COLLATE "C") > 0) edges)

@@ -99,24 +99,29 @@ END $$;
 
 -- Returns a table that the role of proposal cannot read in full, and whose values an error can quote, or NULL. error_table is the
 -- schema and name in the error. function_oids has the trigger functions and SECURITY DEFINER functions in its context: the first kind
--- sees its table's rows, and the second what its owner can read. object_oids is that of add_read_access.
+-- sees its table's rows, and the second what its owner, or that of any other such function that the proposal can call, can read. object_oids is that of add_read_access.
 CREATE OR REPLACE FUNCTION pgland.find_unreadable_error_source(proposal text, error_table text, function_oids oid[], object_oids oid[]) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   role_oid oid;
   owner_id text;
   is_any_used boolean;
+  definer_owners oid[];
 BEGIN
   SELECT to_regrole(quote_ident(role_name)), coalesce(series_id, id), object_oids IS NULL OR rehearsal_count = 0 AND object_oids = '{}'
   INTO role_oid, owner_id, is_any_used FROM pgland.proposals WHERE id = proposal;
   is_any_used := is_any_used OR EXISTS (SELECT FROM pgland.proposal_read_access WHERE proposal_id = owner_id AND used_oids IS NULL);
   object_oids := object_oids || ARRAY(SELECT unnest(used_oids) FROM pgland.proposal_read_access WHERE proposal_id = owner_id);
+  IF EXISTS (SELECT FROM pg_proc WHERE oid = ANY (function_oids) AND prosecdef) THEN
+    definer_owners := ARRAY(SELECT DISTINCT proowner FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE prosecdef AND pgland.is_user_schema(nspname) AND (is_any_used OR p.oid = ANY (function_oids || object_oids)));
+  END IF;
   RETURN (
     SELECT min(root::text) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, coalesce(pg_partition_root(c.oid), c.oid::regclass) root
     WHERE relkind IN ('r', 'p', 'm', 'f', 'v') AND relpersistence <> 't' AND pgland.is_user_schema(nspname)
       AND (nspname || '.' || relname = error_table OR (is_any_used OR ARRAY[c.oid, root::oid] && object_oids) AND (
         EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid = ANY (function_oids))
-        OR EXISTS (SELECT FROM pg_proc p WHERE p.oid = ANY (function_oids) AND prosecdef AND has_any_column_privilege(proowner, c.oid, 'SELECT'))))
+        OR EXISTS (SELECT FROM unnest(definer_owners) owner_oid WHERE has_any_column_privilege(owner_oid, c.oid, 'SELECT'))))
       AND NOT pgland.can_role_read_table(role_oid, root));
 END $$;
 
