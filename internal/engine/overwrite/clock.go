@@ -1,7 +1,9 @@
 package overwrite
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -57,6 +59,19 @@ func (c Clock) isInValue(cell value, kind valueKind) bool {
 		return strings.Contains(cell.text, c.StartedAt.UTC().Add(offset).Format(time.DateTime+".999999"))
 	}
 	return kind != kindDate && c.isStamp(value{isNull: true}, cell, kind) || hasStart(0) || hasStart(c.ZoneOffset)
+}
+
+var fractionalTimestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d+`)
+
+// replaceRelativeTimes replaces each timestamp in text that has the microseconds of now(), as now() + '1 day' does, by its offset from now().
+func (c Clock) replaceRelativeTimes(text string) string {
+	return fractionalTimestampPattern.ReplaceAllStringFunc(text, func(timestamp string) string {
+		parsed, err := time.Parse(time.DateTime, timestamp)
+		if err != nil || parsed.Nanosecond() != c.StartedAt.Nanosecond() {
+			return timestamp
+		}
+		return "now + " + strconv.FormatInt(parsed.Unix()-c.StartedAt.Unix(), 10)
+	})
 }
 
 func (c Clock) isStampInZone(before, after value, layout string, offset time.Duration) bool {

@@ -31,7 +31,7 @@ type InsertAnalysis struct {
 	// find in any execution. Only a rehearsal needs these fields.
 	IsSearched   bool          `json:"-"`
 	SearchedRows filter.Filter `json:"-"`
-	// LowerCaseKeys has the result of [FormatColumnList] for each key whose only expressions are lower() of a column.
+	// LowerCaseKeys has the result of [FormatColumnList] for each key whose only custom equality is lower() of a column, or NULLS NOT DISTINCT.
 	LowerCaseKeys []string `json:"-"`
 	// RepeatableColumns lists the columns to which each insert gives the same values in two executions on equal data.
 	RepeatableColumns []string `json:"-"`
@@ -49,6 +49,8 @@ type KeyBaseline struct {
 	InsertedHashes hashList `json:"inserted_hashes,omitempty"`
 	// ReinsertedHashes has values that it inserted after a write of a row that had them, and that the key may not have covered.
 	ReinsertedHashes hashList `json:"reinserted_hashes,omitempty"`
+	// RetainedHashes has the values of a lookup that both a written and an unwritten row had.
+	RetainedHashes hashList `json:"retained_hashes,omitempty"`
 	// IsRead is true if the analysis shows both an insert into the table and a read of it.
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
@@ -162,6 +164,8 @@ func (k *insertedKey) hashInsertion(hash uint64, row []value, clock Clock) uint6
 		for position, cell := range values {
 			if clock.isInValue(cell, k.columns[position].kind) {
 				values[position].text = "now"
+			} else {
+				values[position].text = clock.replaceRelativeTimes(cell.text)
 			}
 		}
 		hash, _ = k.hashValues(values)
@@ -311,7 +315,7 @@ func (k *keyRecord) clone() *keyRecord {
 func (k *keyRecord) isReleased(key insertedKey, hash uint64) bool {
 	wasCovered, isWritten := k.oldHashes[hash]
 	reinserted := key.rehearsed.ReinsertedHashes
-	return wasCovered || isWritten && (reinserted.hasHash(hash) || key.lookup != nil && len(reinserted) > 0)
+	return wasCovered || isWritten && (reinserted.hasHash(hash) || key.lookup != nil && len(reinserted) > 0 && !key.rehearsed.RetainedHashes.hasHash(hash))
 }
 
 // classifyHash adds a value that a rehearsal has given to a row to reinsertedHashes, or returns whether it belongs in insertedHashes.

@@ -19,6 +19,8 @@ type Lookup struct {
 	Columns []string `json:"columns"`
 	// Rows covers the rows that the search finds in any execution. Only a rehearsal needs it.
 	Rows filter.Filter `json:"-"`
+	// ClockColumns lists the columns that the search compares with the current time, which Rows does not restrict. Only a rehearsal needs it.
+	ClockColumns []string `json:"-"`
 }
 
 // listLookupKeys returns a key for each [Lookup] of root that the rule protects.
@@ -48,6 +50,9 @@ func foldLookupText(text string) string { return strings.ToLower(strings.TrimSpa
 // describeLookup is describeKey for a key with a lookup. It returns false if its columns do not identify a row for this file.
 func (s *keySearch) describeLookup(ctx context.Context, key insertedKey, record *keyRecord) (described KeyBaseline, isKey bool, err error) {
 	rows := key.lookup.Rows.Project(func(name string) bool { return s.root.FindColumn(name) >= 0 })
+	if len(key.lookup.ClockColumns) > 0 && !s.exactReadRows.IsNone() {
+		rows = filter.And(rows, s.exactReadRows.Project(func(name string) bool { return slices.Contains(key.lookup.ClockColumns, name) }))
+	}
 	hashes, isListed, err := s.listHashesIfCheap(ctx, key, rows)
 	if err == nil && !isListed {
 		hashes, _, err = s.listHashesIfCheap(ctx, key, filter.And(rows, s.exactReadRows))
@@ -57,6 +62,10 @@ func (s *keySearch) describeLookup(ctx context.Context, key insertedKey, record 
 		Columns: key.listColumnNames(), Format: key.format, IsComplete: true, InsertedHashes: newHashList(record.insertedHashes),
 		ExistingHashes: newHashList(slices.AppendSeq(slices.Clone(hashes), maps.Keys(record.oldHashes))), ReinsertedHashes: newHashList(record.reinsertedHashes),
 	}
+	described.RetainedHashes = newHashList(slices.DeleteFunc(slices.Clone(hashes), func(hash uint64) bool {
+		_, isWritten := record.oldHashes[hash]
+		return !isWritten
+	}))
 	return described, described.canRefuse() && !slices.ContainsFunc(hashes, described.InsertedHashes.hasHash), err
 }
 

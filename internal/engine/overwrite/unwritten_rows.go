@@ -166,7 +166,7 @@ func (s *keySearch) describeKeyOrLookup(ctx context.Context, key insertedKey, re
 
 func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
 	described := KeyBaseline{Columns: key.listColumnNames(), Format: key.format}
-	hashes, isListed, err := s.listHashes(ctx, key, "true")
+	hashes, isListed, err := s.listIndexedHashes(ctx, key, "true")
 	if isListed && s.foldsKey && len(record.foldedOldHashes) < s.keyLimit {
 		described.IsFolded = true
 		hashes = append(hashes, record.foldedOldHashes...)
@@ -177,7 +177,7 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 		isListed = true
 		described.CoveredRows = s.findCoveredRows(key, record)
 	default:
-		hashes, isListed, err = s.listHashes(ctx, key, s.readRows.FormatSQL())
+		hashes, isListed, err = s.listIndexedHashes(ctx, key, s.readRows.FormatSQL())
 		if isListed {
 			described.CoveredRows = s.findCoveredRows(key, record)
 		}
@@ -230,11 +230,20 @@ func (s *keySearch) listPrefixHashes(ctx context.Context, key insertedKey, inser
 	if err != nil || rowCount > float64(s.keyLimit) {
 		return nil, "", err
 	}
-	hashes, isListed, err := s.listHashes(ctx, key, fmt.Sprintf(`starts_with(%s, %s)`, syntax.QuoteIdentifier(first.Name), syntax.QuoteLiteral(prefix)))
+	hashes, isListed, err := s.listIndexedHashes(ctx, key, fmt.Sprintf(`starts_with(%s, %s)`, syntax.QuoteIdentifier(first.Name), syntax.QuoteLiteral(prefix)))
 	if !isListed {
 		prefix = ""
 	}
 	return hashes, prefix, err
+}
+
+// listIndexedHashes is listHashes without the rows outside a partial index. The first search bounds the cost of the second.
+func (s *keySearch) listIndexedHashes(ctx context.Context, key insertedKey, condition string) (hashes []uint64, isListed bool, err error) {
+	hashes, isListed, err = s.listHashes(ctx, key, condition)
+	if err != nil || !isListed || key.indexedRows == nil || key.indexedRows.IsAll() {
+		return hashes, isListed, err
+	}
+	return s.listHashes(ctx, key, fmt.Sprintf("(%s) AND (%s)", condition, key.indexedRows.FormatSQL()))
 }
 
 // listHashes returns the hashes of key in the rows that meet condition, and that the rehearsal has not written. It returns false if they are too many or not readable.

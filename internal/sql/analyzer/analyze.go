@@ -281,7 +281,9 @@ func (a *analyzer) analyzeFileText(sql string, env environment) {
 	case statement.GetSelectStmt() == nil: // Nothing reads the result of a top-level RETURNING.
 		a.analyzeStatement(statement, env)
 	default:
+		accessCount := len(a.accesses)
 		a.analyzeStatement(statement, env).markAll()
+		a.markReadOnlyQuery(statement.GetSelectStmt(), accessCount, env)
 	}
 }
 

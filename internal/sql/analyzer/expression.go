@@ -74,6 +74,8 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	}
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll()
+	} else {
+		a.markExistenceTests(accessCount)
 	}
 	return output, inner
 }

@@ -13,7 +13,9 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	env = a.enterLevel(statement.WithClause, env)
 	source := &relation{}
 	if statement.SelectStmt != nil {
+		accessCount := len(a.accesses)
 		source = a.analyzeStatement(statement.SelectStmt, env)
+		a.markInsertedMaximums(statement.SelectStmt.GetSelectStmt(), accessCount)
 		source.markAll()
 	}
 	listedRowCount := len(statement.SelectStmt.GetSelectStmt().GetValuesLists())

@@ -24,6 +24,79 @@ func (a *analyzer) markComparedOutputs(firstIndex int) {
 	}
 }
 
+// markExistenceTests sets isExistenceTest in the accesses from firstIndex on.
+func (a *analyzer) markExistenceTests(firstIndex int) {
+	for _, current := range a.accesses[firstIndex:] {
+		current.isExistenceTest = true
+	}
+}
+
+// markReadOnlyQuery sets decidesNoInsert in the accesses of a top-level query, from firstIndex on, if no later statement can use its result.
+func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env environment) {
+	storesResult := syntax.Contains(query, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.IntoClause, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
+			return true
+		case *pg.FuncCall:
+			return a.canCall(node, func(function *functionDefinition) bool { return !function.IsBuiltin || function.Volatility == "v" })
+		}
+		return false
+	})
+	for _, current := range a.accesses[firstIndex:] {
+		if !storesResult && current.site == env.site && !current.isNested {
+			current.decidesNoInsert = true
+		}
+	}
+}
+
+// markInsertedMaximums sets decidesNoInsert in the accesses, from firstIndex on, of which the source of an insert takes max() as a value.
+func (a *analyzer) markInsertedMaximums(source *pg.SelectStmt, firstIndex int) {
+	queries := []*pg.SelectStmt{source}
+	syntax.Walk(slices.Concat(source.GetTargetList(), source.GetValuesLists()), func(node any) bool {
+		link, isLink := node.(*pg.SubLink)
+		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+			queries = append(queries, link.Subselect.GetSelectStmt())
+		}
+		return !isLink && !isNodeOf[*pg.FuncCall](node) // A function can return a set.
+	})
+	for _, query := range queries {
+		if !isMaximumQuery(query) {
+			continue
+		}
+		for _, current := range a.accesses[firstIndex:] {
+			current.decidesNoInsert = current.decidesNoInsert || current.location.Name == query.FromClause[0].GetRangeVar()
+		}
+	}
+}
+
+// isMaximumQuery reports whether query selects max() of one table, outside the arguments of any call, and has no HAVING clause.
+func isMaximumQuery(query *pg.SelectStmt) (hasMaximum bool) {
+	if len(query.GetFromClause()) != 1 || query.FromClause[0].GetRangeVar() == nil || query.HavingClause != nil {
+		return false
+	}
+	syntax.Walk(query.TargetList, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		hasMaximum = hasMaximum || name == "max"
+		return !isCall && !isNodeOf[*pg.SubLink](node)
+	})
+	return hasMaximum
+}
+
+// recordAntiJoinColumn extends antiJoinColumns by the argument of test, which is a conjunct or nil.
+func recordAntiJoinColumn(test *pg.NullTest, env environment) {
+	if test.GetNulltesttype() != pg.NullTestType_IS_NULL || test.Arg.GetColumnRef() == nil {
+		return
+	}
+	tested := env.scope.resolve(test.Arg.GetColumnRef())
+	if tested.access == nil || tested.isPushable || tested.isStored || !tested.attribute.IsNotNull {
+		return
+	}
+	if name := tested.attribute.Name; !slices.Contains(tested.access.columns, name) && !slices.Contains(tested.access.getCondition().listColumns(), name) {
+		tested.access.antiJoinColumns = sliceset.Add(tested.access.antiJoinColumns, name)
+	}
+}
+
 // listScansBeforeInserts returns the scans of root whose result can decide what the file inserts into it.
 func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access) {
 	var insertIndexes []int
@@ -53,18 +126,29 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.InsertAnalysis) overwrite.InsertAnalysis {
 	scans := a.listScansBeforeInserts(root)
 	var searchedRows []filter.Filter
-	for _, scan := range scans {
-		rows := scan.getLiteralFilter()
-		searchedRows = append(searchedRows, rows)
-		columns := sliceset.Subtract(scan.listLookupColumns(), slices.Concat(inserts.GeneratedColumns, inserts.DefaultColumns))
+	addLookup := func(scan *access, columns []string) {
+		columns = sliceset.Subtract(columns, slices.Concat(inserts.GeneratedColumns, inserts.DefaultColumns))
 		slices.Sort(columns)
+		added := overwrite.Lookup{Columns: columns, Rows: scan.getLiteralFilter(), ClockColumns: scan.listClockColumns()}
 		index := slices.IndexFunc(inserts.Lookups, func(lookup overwrite.Lookup) bool { return slices.Equal(lookup.Columns, columns) })
 		switch {
-		case len(columns) == 0 || scan.isArbiter || scan.searchesUniqueKey(root, columns):
+		case len(columns) == 0 || scan.isArbiter || scan.decidesNoInsert || scan.searchesUniqueKey(root, columns):
 		case index >= 0:
-			inserts.Lookups[index].Rows = filter.Or(inserts.Lookups[index].Rows, rows)
+			earlier := &inserts.Lookups[index]
+			earlier.Rows = filter.Or(earlier.Rows, added.Rows)
+			earlier.ClockColumns = sliceset.Intersect(earlier.ClockColumns, added.ClockColumns)
 		case len(inserts.Lookups) < maxLookups:
-			inserts.Lookups = append(inserts.Lookups, overwrite.Lookup{Columns: columns, Rows: rows})
+			inserts.Lookups = append(inserts.Lookups, added)
+		}
+	}
+	for _, scan := range scans {
+		searchedRows = append(searchedRows, scan.getLiteralFilter())
+		addLookup(scan, scan.listLookupColumns())
+	}
+	// A row can meet a range or a list with another value than the inserted one. These lookups are last, so that they displace no other.
+	for _, scan := range scans {
+		if rangeColumns := scan.listRangeColumns(); scan.isExistenceTest && len(rangeColumns) > 0 {
+			addLookup(scan, sliceset.Subtract(scan.listLookupColumns(), rangeColumns))
 		}
 	}
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
@@ -81,7 +165,38 @@ func (a *access) listLookupColumns() []string {
 	if a.isOutputCompared || len(columns) == 0 {
 		columns = sliceset.Add(columns, a.columns...)
 	}
+	return sliceset.Subtract(columns, a.antiJoinColumns)
+}
+
+// listClockColumns returns the columns that a conjunct compares with the current time.
+func (a *access) listClockColumns() (columns []string) {
+	for _, conjunct := range a.conjuncts {
+		if conjunct.isClockOffset {
+			columns = sliceset.Add(columns, conjunct.attribute.Name)
+		}
+	}
 	return columns
+}
+
+// listRangeColumns returns the columns that the conditions compare only with literals or the current time, and that can have several values in the rows that they find.
+func (a *access) listRangeColumns() []string {
+	var rangeColumns []string
+	otherColumns := slices.Concat(a.selectingColumns, a.joinedColumns)
+	for _, conjunct := range a.conjuncts {
+		columns := conjunct.listColumns()
+		hasSeveralValues := false
+		isConstant := len(columns) == 1 && conjunct.isFullyExact()
+		conjunct.visit(func(comparison *term) {
+			isConstant = isConstant && len(comparison.values) > 0
+			hasSeveralValues = hasSeveralValues || comparison.operator != filter.OperatorIn || len(comparison.values) > 1
+		})
+		if hasSeveralValues && (isConstant || conjunct.isClockOffset) {
+			rangeColumns = sliceset.Add(rangeColumns, columns...)
+		} else {
+			otherColumns = append(otherColumns, columns...)
+		}
+	}
+	return sliceset.Subtract(rangeColumns, otherColumns)
 }
 
 // searchesUniqueKey reports whether a unique key of root is among lookupColumns, or among the columns that the scan compares for equality.
@@ -95,7 +210,9 @@ func (a *access) searchesUniqueKey(root *catalog.Table, lookupColumns []string) 
 		})
 	}
 	return slices.ContainsFunc(root.UniqueKeys, func(key []string) bool {
-		return sliceset.ContainsAll(lookupColumns, key) || sliceset.ContainsAll(equatedColumns, key)
+		// A row with a NULL has no key. A search of a key of one column is taken for one by equality.
+		mayFindNull := len(key) > 1 && slices.ContainsFunc(key, func(name string) bool { return !root.Columns[root.FindColumn(name)].IsNotNull })
+		return sliceset.ContainsAll(lookupColumns, key) && !mayFindNull || sliceset.ContainsAll(equatedColumns, key)
 	})
 }
 
@@ -144,7 +261,7 @@ func (a *analyzer) listLowerCaseKeys(root *catalog.Table) (names []string) {
 	table := a.schema.getTable(root.OID)
 	hasOtherEquality := func(index uniqueIndex) bool {
 		expressions := syntax.ParseExpression("ROW(" + index.Expressions + ")").GetRowExpr()
-		return index.HasCustomEquality || expressions == nil || slices.ContainsFunc(expressions.Args, func(expression *pg.Node) bool { return !a.isLowerCaseColumn(expression) })
+		return index.HasCustomComparison || expressions == nil || slices.ContainsFunc(expressions.Args, func(expression *pg.Node) bool { return !a.isLowerCaseColumn(expression) })
 	}
 	for _, key := range root.ConflictKeys {
 		if table == nil || !key.HasCustomEquality {

@@ -35,7 +35,7 @@ func (a *analyzer) isVariableComputedFrom(names []string, assigned *column, env 
 	result := slices.ContainsFunc(variable.storedColumns, func(stored *column) bool {
 		return stored.access != nil && stored.access.table.RootOID == assigned.access.table.RootOID && stored.attribute.Name == assigned.attribute.Name &&
 			(len(names) == 1 || stored.name == names[1])
-	})
+	}) || a.isSelectedFrom(target, assigned, env)
 	isComputed[target] = result
 	for _, fragment := range env.location.Body.Fragments {
 		if fragment.Target != target {
@@ -48,6 +48,26 @@ func (a *analyzer) isVariableComputedFrom(names []string, assigned *column, env 
 		}
 	}
 	return result
+}
+
+// isSelectedFrom reports whether an earlier SELECT INTO of the current body, on the table of assigned alone, computes the variable target from that column.
+func (a *analyzer) isSelectedFrom(target string, assigned *column, env environment) bool {
+	return slices.ContainsFunc(a.accesses, func(source *access) bool {
+		if !source.isSoleRelation || source.location.Body != env.location.Body || source.table.RootOID != assigned.access.table.RootOID {
+			return false
+		}
+		fragment, table := source.location.Fragment, source.location.Name
+		values := fragment.Node.GetSelectStmt().GetTargetList()
+		position := slices.Index(fragment.IntoTargets, target)
+		if position < 0 || len(values) != len(fragment.IntoTargets) {
+			return false
+		}
+		isOldValue := func(reference *pg.ColumnRef) bool {
+			qualifier, name := syntax.SplitName(reference.Fields)
+			return name == assigned.attribute.Name && slices.Contains([]string{"", table.GetRelname(), table.GetAlias().GetAliasname()}, qualifier)
+		}
+		return overwrite.Update{Value: values[position].GetResTarget().GetVal(), IsOldValue: isOldValue, IsBuiltinCall: a.isLibraryCall}.IsRelative()
+	})
 }
 
 // listRelativeColumns returns the columns of table that current, its cascade or its BEFORE triggers compute from themselves.

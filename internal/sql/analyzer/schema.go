@@ -198,6 +198,8 @@ type uniqueIndex struct {
 	ExpressionColumns []string `json:"expression_columns"`
 	HasCustomEquality bool     `json:"has_custom_equality"`
 	IsDeferrable      bool     `json:"is_deferrable"`
+	// HasCustomComparison is HasCustomEquality for values other than NULL.
+	HasCustomComparison bool `json:"has_custom_comparison"`
 	// Expressions is a list with commas, or empty.
 	Expressions string `json:"expressions"`
 	Predicate   string `json:"predicate"`

@@ -62,6 +62,9 @@ SELECT json_build_object(
       'predicate', pg_get_expr(i.indpred, i.indrelid),
       'expressions', pg_get_expr(i.indexprs, i.indrelid),
       -- Another collation or operator class can consider different values equal.
+      'has_custom_comparison', i.indisexclusion
+        OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
+        OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault),
       'has_custom_equality', i.indisexclusion OR i.indnullsnotdistinct
         OR EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND NOT collisdeterministic)
         OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (i.indclass) AND NOT opcdefault))
