@@ -30,6 +30,7 @@ func TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange(t *testing.T) {
 		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (20, 1), (3000, 0), (9000, 1)`, model.ReasonDrift},
 		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 21); INSERT INTO wallets VALUES (20, 1), (21, 1), (9000, 1)`, ""},
 		{plainSQL, `DELETE FROM wallets WHERE id IN (20, 3000); INSERT INTO wallets VALUES (9000, 1)`, ""},
+		{plainSQL, `CREATE TEMP TABLE saved ON COMMIT DROP AS TABLE wallets; TRUNCATE wallets; INSERT INTO wallets SELECT 4002 - id, points FROM saved`, model.ReasonDrift},
 		{plainSQL, `UPDATE wallets SET id = id + 1 WHERE id IN (20, 3000)`, ""},
 	} {
 		h.execute(`DROP TABLE IF EXISTS wallets; ` + test.schemaSQL + `; INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)

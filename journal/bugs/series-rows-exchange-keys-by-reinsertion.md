@@ -4,7 +4,7 @@
 
 **Cause.** A key that a transaction both deletes and inserts counted as unchanged.
 
-**Fix.** Two or more such keys count as moves between them.
+**Fix.** Two or more such keys count as moves between them. The same tester renumbered all rows by `TRUNCATE` and `INSERT`, so a truncation now stops a series too.
 
 **Cost.** A transaction that only replaces rows on both sides of the bound also stops the series.
 

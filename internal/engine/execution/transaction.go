@@ -3,8 +3,8 @@ package execution
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
+	"crypto/rand"
 	"fmt"
 	"math"
 	mathrand "math/rand/v2"
@@ -145,13 +145,6 @@ func (s *Session) BeginWithoutSetup(ctx context.Context, program *Program, optio
 		transaction.logsStatements = loggedClass == "mod" || program.isOpaque() && (loggedClass == "all" || minDuration == "0")
 		return err
 	})
-	if len(options.IsolatedSequences) > 0 {
-		positions, err := json.Marshal(options.IsolatedSequences)
-		if err != nil {
-			return transaction, err
-		}
-		batch.Queue(`SELECT pgland.isolate_sequences($1)`, string(positions))
-	}
 	return transaction, transaction.Send(ctx, batch)
 }
 
@@ -169,6 +162,10 @@ func (s *Session) VerifyWritable() error {
 // QueueInitialSetup completes BeginWithoutSetup. Its statements keep locks on system
 // catalogs and on users' tables until the transaction ends.
 func (t *Transaction) QueueInitialSetup(batch *pgx.Batch) {
+	if len(t.options.IsolatedSequences) > 0 {
+		positions, _ := json.Marshal(t.options.IsolatedSequences) // A map of integers has no error.
+		batch.Queue(`SELECT pgland.isolate_sequences($1)`, string(positions))
+	}
 	batch.Queue(`SELECT pgland.begin_execution($1, $2), pg_catalog.to_json(pg_catalog.now())`, t.Secret, t.options.WatchKey).
 		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &t.StartedAt) })
 	t.queueDeferredTriggerSetup(batch)

@@ -151,6 +151,8 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 	deletion := w.deletion
 	w.deletion.key = nil
 	switch change.Operation {
+	case changefeed.OperationTruncate:
+		w.hasUnknownRows = true
 	case changefeed.OperationKeyless:
 		w.hasUnknownRows = w.hasUnknownRows || !change.IsDeleteOnly
 	case changefeed.OperationUpdate:

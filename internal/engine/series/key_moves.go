@@ -143,7 +143,7 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, hasUnknownRows bool, curren
 			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(current.Key.Columns, g.harmfulMove.Old), rowlog.FormatKey(current.Key.Columns, g.harmfulMove.New))
 		}
 	case hasUnknownRows:
-		refusal.Message = "someone has written more rows of " + current.Key.Table + " than pgland can examine for changed keys"
+		refusal.Message = "someone has truncated " + current.Key.Table + ", or written more of its rows than pgland can examine for changed keys"
 	default:
 		return err
 	}

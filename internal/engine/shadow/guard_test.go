@@ -45,7 +45,10 @@ func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 	const failure = pgerrcode.SerializationFailure
 	const nestedLoopsSQL = `DO 'DECLARE seen bigint; BEGIN FOR seen IN SELECT 1 AS open_accounts LOOP
 		FOR seen IN ` + readPointsSQL + ` LOOP ASSERT seen = 1; END LOOP; END LOOP; END'`
+	const boundCursorSQL = `DO 'DECLARE seen record; own CURSOR FOR ` + readPointsSQL + `; BEGIN FOR seen IN SELECT 1 AS open_accounts LOOP
+		FOR item IN own LOOP ASSERT item.points = 1; END LOOP; END LOOP; END'`
 	expectedResults := map[string]string{
+		boundCursorSQL:                  "",
 		readPointsSQL:                   "1",
 		`SELECT count(*) FROM accounts`: "5000",
 		`UPDATE accounts SET balance = 1 WHERE id = 2 RETURNING points`:                                                                "1",

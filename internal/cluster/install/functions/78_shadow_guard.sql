@@ -153,7 +153,9 @@ BEGIN
   IF (is_script OR caller LIKE '% at FOR over %') AND EXISTS (SELECT FROM pg_cursor() WHERE name <> '') AND NOT EXISTS (
     SELECT FROM (SELECT prosrc FROM pg_proc WHERE proname = caller_name[cardinality(caller_name)]::name
                  UNION ALL SELECT current_query() WHERE caller_name = '{inline_code_block}') code
-    WHERE NOT is_script AND strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(ARRAY['', 'in'] || words[3:] || 'loop'::text, ' ')) > 0)
+    WHERE NOT is_script AND EXISTS (
+      SELECT FROM (VALUES (ARRAY['', 'in'] || words[3:] || 'loop'::text), (ARRAY['', 'cursor', 'for'] || words[3:] || ''::text)) forms (form)
+      WHERE strpos(array_to_string(pgland_shadow.list_words(prosrc), ' '), array_to_string(form, ' ')) > 0))
   THEN
     IF pgland_shadow.may_fetch_from_compiled_function() THEN
       RETURN false;
