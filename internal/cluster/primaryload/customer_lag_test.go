@@ -93,10 +93,10 @@ func TestSlowCatchUpShowsThatThePrimaryHasNoHeadroom(t *testing.T) {
 		capacity          float64
 		expectsSaturation bool
 	}{
-		"little spare capacity":    {testLimits, SampleInterval, 1.1 * usualTestRate, true},
-		"too little capacity":      {testLimits, SampleInterval, 0.9 * usualTestRate, true},
+		"little spare capacity":   {testLimits, SampleInterval, 1.1 * usualTestRate, true},
+		"too little capacity":     {testLimits, SampleInterval, 0.9 * usualTestRate, true},
 		"stall with a fast drain": {testLimits, time.Second, 1.5 * usualTestRate, false},
-		"developer's machine":      {Limits{MaxSchedulingDelay: time.Hour}, SampleInterval, 0.9 * usualTestRate, false},
+		"developer's machine":     {Limits{MaxSchedulingDelay: time.Hour}, SampleInterval, 0.9 * usualTestRate, false},
 	} {
 		monitor := newLoadedMonitor(test.limits)
 		detector := monitor.NewOverloadDetector()
