@@ -32,7 +32,7 @@ The small scorecard fails again at any refusal of a valid proposal, and credits 
 **Runs.** Each ran `pgland-bench scorecard --hot-row-rate 1600 --quiet 3s` on 32 cores, with the branch host's files and the standbys' WAL in memory, and a deadline of 20 to 30 s.
 Run 3 had `--quiet 15s`. Each version ran on another machine, so **their differences include the machines'**. The cells are p99.9 in ms, and bold ones failed P5. A dagger marks a part with open proposals at the deadline.
 
-A is e89f40ee. B pauses at a lag. C adds the headroom and the free space map. D begins a lag at 1.5 times the usual sessions. E, the final one, also pauses repairs for one long queue.
+A is e89f40ee. B pauses at a lag. C adds the headroom and the free space map. D begins a lag at 1.5 times the usual sessions. E, the final one, also pauses repairs for one long queue. Its early end of staging was limited to a million rows afterwards.
 
 | Run | Version | Writes/s | `--branch-cpus` | Cores of steal time | Quiet | `hot-row` | `burst` | `credit` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

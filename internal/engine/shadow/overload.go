@@ -12,6 +12,8 @@ import (
 const (
 	// quickHeadroomTimeout is the wait of a landing that has another plan. It outlasts one saturation of the primary.
 	quickHeadroomTimeout = time.Minute
+	// A copy of maxEarlyStopRows or more takes too long to discard it at a saturation, which often has another cause.
+	maxEarlyStopRows = 1_000_000
 	// maxCatchUpWait is short, because the landing can have an open transaction.
 	maxCatchUpWait = 2 * time.Second
 )
@@ -23,7 +25,7 @@ var errOverload = &restartError{cause: "customers fell behind while its triggers
 // the landing is waiting for. It follows the assignment of j.id, and watches until j is closed.
 func (j *job) startOverloadWatch() {
 	j.overload = j.stager.Load.NewOverloadDetector()
-	j.overload.StopsEarly = j.countCopiedRows() < j.limits.minLongCopyRows
+	j.overload.StopsEarly = j.countCopiedRows() < maxEarlyStopRows
 	ctx, cancel := context.WithCancel(j.stager.lifetime)
 	var task panics.WaitGroup
 	task.Go(func() {
