@@ -69,6 +69,8 @@ func (r *Refusal) FormatQuotableMessage() string {
 		return r.Message
 	case !r.CodeError.IsRaised && strings.HasPrefix(r.SQLState, "23"): // The message for a violated constraint has only names.
 		return subject + " failed: " + r.CodeError.Message
+	case !r.CodeError.IsRaised && r.SQLState == "42883" && !strings.Contains(r.CodeError.Context, "EXECUTE"): // So has that for an undefined function in static SQL.
+		return subject + " failed: " + r.CodeError.Message
 	}
 	return subject + " failed inside a function, with SQLSTATE " + r.SQLState
 }

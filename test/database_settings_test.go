@@ -15,7 +15,7 @@ import (
 
 func TestDatabaseSettingsDoNotChangeTheInstallationOrTheAuditTrail(t *testing.T) {
 	t.Parallel()
-	u := newUpgrade(t, "")
+	u := newUpgrade(t, longFenceTOML)
 	u.execute(`DO $$ BEGIN
 		EXECUTE format('ALTER DATABASE %1$I SET session_replication_role = replica; ALTER DATABASE %1$I SET quote_all_identifiers = on', current_database());
 	END $$`)

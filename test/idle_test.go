@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pgland/pgland/client"
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
@@ -71,7 +73,12 @@ func TestIdleLeaderDropsItsSlotOnAStandby(t *testing.T) {
 	h := newConfiguredHarness(t, "scheduler.idle_timeout = '1ms'")
 	h.waitForSQL(isFeedIdleSQL)
 	standby := pgtest.Connect(t, h.Nodes[1].GetURL())
-	pgtest.Execute(t, standby, `SELECT pg_create_logical_replication_slot('pgland_feed_earlier', 'pgoutput')`)
+	h.waitUntil("the standby has a slot of the feed", func() bool {
+		// Without hot_standby_feedback, the pruning of a catalog cancels the slot's creation.
+		_, err := standby.Exec(h.ctx, `SELECT pg_create_logical_replication_slot('pgland_feed_earlier', 'pgoutput')`)
+		require.Contains(t, []string{"", pgerrcode.SerializationFailure, pgerrcode.ObjectNotInPrerequisiteState}, sqlstate.GetCode(err), err)
+		return err == nil
+	})
 	h.waitUntil("the standby has no slot of the feed", func() bool {
 		return pgtest.QueryValue[bool](t, standby, `SELECT NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'pgland_feed_earlier')`)
 	})

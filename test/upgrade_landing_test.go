@@ -52,11 +52,11 @@ func TestUpgradeDuringALanding(t *testing.T) {
 }
 
 func upgradeDuringLanding(t *testing.T, releaseCommit, release string, landing interruptedLanding) {
-	var extraTOML string
+	fenceTOML := longFenceTOML
 	if landing.isLarge {
-		extraTOML = alwaysShadow
+		fenceTOML = alwaysShadow // The change would fit in a long fence.
 	}
-	u := newUpgrade(t, extraTOML)
+	u := newUpgrade(t, fenceTOML)
 	u.execute(walletsSQL + `; ALTER TABLE wallets OWNER TO app`)
 	u.startRelease(release)
 	id := u.rehearseAndApprove("interrupted", landing.source)
@@ -123,7 +123,7 @@ func (u *upgrade) startDeposits() (stopDeposits func() (depositCount int64)) {
 func TestUpgradeAdmitsServersBesideAnOpenWrite(t *testing.T) {
 	t.Parallel()
 	release := buildRelease(t, "154f3cf")
-	u := newUpgrade(t, "")
+	u := newUpgrade(t, longFenceTOML)
 	u.startRelease(release)
 	writer := pgtest.Connect(t, u.GetAppURL())
 	pgtest.Execute(t, writer, `BEGIN; INSERT INTO totals VALUES (1)`)

@@ -68,7 +68,7 @@ func (u *upgrade) startRelease(release string) {
 
 func upgradeRunningRelease(t *testing.T, releaseCommit string) {
 	release := buildRelease(t, releaseCommit)
-	u := newUpgrade(t, "")
+	u := newUpgrade(t, longFenceTOML)
 	u.startRelease(release)
 	u.createHistory()
 	lockHolder := pgtest.Connect(t, u.GetAppURL())

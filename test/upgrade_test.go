@@ -49,13 +49,13 @@ type upgrade struct {
 	tokenRows       []byte
 }
 
-func newUpgrade(t *testing.T, extraTOML string) *upgrade {
+func newUpgrade(t *testing.T, fenceTOML string) *upgrade {
 	t.Helper()
 	options := devclustertest.NewOptions(t)
 	link := filepath.Join(pgtest.NewDirectory(t), "pgland")
 	require.NoError(t, os.Symlink(options.Executable, link))
 	options.Executable = link
-	u := &upgrade{harness: startHarness(t, options, longFenceTOML+"\nscheduler.max_rehearsals = 1"+extraTOML)}
+	u := &upgrade{harness: startHarness(t, options, fenceTOML+"\nscheduler.max_rehearsals = 1")}
 	config, err := pgx.ParseConfig(u.GetServiceURL())
 	require.NoError(t, err)
 	u.servicePassword = config.Password
@@ -104,7 +104,7 @@ func (h *harness) runSource(source string) *model.Proposal {
 // TestUpgradeOfASavedRelease needs no history of the repository. TestUpgradeOfARunningRelease wrote its data.
 func TestUpgradeOfASavedRelease(t *testing.T) {
 	t.Parallel()
-	u := newUpgrade(t, "")
+	u := newUpgrade(t, longFenceTOML)
 	content, err := os.ReadFile(releaseStatePath)
 	require.NoError(t, err)
 	var state releaseState

@@ -10,7 +10,7 @@ BEGIN
   DELETE FROM pg_temp.pgland_marks WHERE NOT $1;
   INSERT INTO pg_temp.pgland_marks DEFAULT VALUES;
   IF (SELECT max(number) - min(number) >= count(*) FROM pg_temp.pgland_marks) THEN
-    RAISE 'an EXCEPTION clause has undone a queued statement';
+    RAISE 'an EXCEPTION clause has undone a queued statement' USING ERRCODE = 'PL023';
   END IF;
 END
 {{end}}
@@ -18,7 +18,7 @@ END
 {{define "require"}}
 BEGIN
   IF $1 OPERATOR(pg_catalog.<>) {{.OID}}::pg_catalog.oid THEN
-    RAISE 'a queued statement names table %, and not the table with OID {{.OID}}', $1;
+    RAISE 'a queued statement names table %, and not the table with OID {{.OID}}', $1 USING ERRCODE = 'PL023';
   END IF;
   RETURN true;
 END
