@@ -76,7 +76,7 @@ func TestLargeChangesBesideExtensions(t *testing.T) {
 	if *usesThirdPartyExtensions {
 		cases = thirdPartyCases
 	}
-	h := newConfiguredHarness(t, longFenceTOML+alwaysShadow)
+	h := newConfiguredHarness(t, alwaysShadow) // The changes would fit in a long fence.
 	h.execute(walletsSQL)
 	for _, test := range cases {
 		h.execute(test.schemaSQL)

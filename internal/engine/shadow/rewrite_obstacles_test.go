@@ -72,6 +72,7 @@ func TestRewriteByPagesStartsAgainAfterTheRowsHaveMoved(t *testing.T) {
 	cursor := f.queryText(`pg_current_xact_id()`)
 	leader := startCleanup()
 	f.waitUntil(`SELECT count(*) = 1 FROM items WHERE xmin::text::bigint < ` + cursor)
+	f.waitUntil(`SELECT NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'items'::regclass AND attlen = 3)`) // The marker would fail VACUUM FULL.
 	leader.stop()
 	pgtest.Execute(t, locker, `COMMIT`)
 	f.Exec(t, `VACUUM FULL items`)

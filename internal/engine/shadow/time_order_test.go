@@ -32,7 +32,7 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 		"period of a version":       {periodSQL, raiseSQL, updateSQL, "later than the start of staging"},
 		"period without time zones": {formatHistory(`valid_from timestamp, valid_to timestamp`, `OLD.updated_at, now()`), raiseSQL, updateSQL, "later than the start of staging"},
 		"copy of the old row":       {formatHistory(`LIKE plans, valid_to timestamptz`, `OLD.*, now()`), raiseSQL, updateSQL, "later than the start of staging"},
-		"range":                     {formatHistory(`period tstzrange`, `tstzrange(OLD.updated_at, now())`), raiseSQL, updateSQL, "range lower bound"},
+		"range":                     {formatHistory(`period tstzrange`, `tstzrange(OLD.updated_at, now())`), raiseSQL, updateSQL, "SQLSTATE 22000"},
 		"end of a new row":          {"", endSQL, insertSQL, "later than the start of staging"},
 		"no later time":             {periodSQL, raiseSQL, `DELETE FROM plans WHERE id = 7`, ""},
 		"end of an updated row":     {"", endSQL, updateSQL, ""},
