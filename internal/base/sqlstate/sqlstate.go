@@ -27,7 +27,6 @@ const (
 	StaleCopy        = "PL020"
 	RangeConflict    = "PL021"
 	ForeignFunction  = "PL022"
-	QueueFailure     = "PL023"
 
 	RevisionLanded      = "PL040"
 	RevisionForbidden   = "PL041"

@@ -3,8 +3,8 @@ package execution
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"math"
 	mathrand "math/rand/v2"
