@@ -25,9 +25,9 @@ The small scorecard fails again at any refusal of a valid proposal, and credits 
 **Open.**
 
 - Headroom is measured only by a lag, so the first one is not prevented. The last attempt's insert of 25,000 rows is not interrupted.
-- A load that is behind from its start has no healthy baseline, and landings ran beside it (runs 25, 26 and 29).
+- A load that is behind from its start has no healthy baseline, and landings ran beside it (runs 25, 26, 29 and 36).
 - The swap delays customers by 70 to 120 ms at most, which puts p99.9 at the limit even at 42,000.
-- Version E has no run without steal time. Neither has `large`.
+- `large` has no run without steal time.
 
 **Runs.** Each ran `pgland-bench scorecard --hot-row-rate 1600 --quiet 3s` on 32 cores, with the branch host's files and the standbys' WAL in memory, and a deadline of 20 to 30 s.
 Run 3 had `--quiet 15s`. Each version ran on another machine, so **their differences include the machines'**. The cells are p99.9 in ms, and bold ones failed P5. A dagger marks a part with open proposals at the deadline.
@@ -68,6 +68,18 @@ A is e89f40ee. B pauses at a lag. C adds the headroom and the free space map. D 
 | 30 | E | 42,000 | No | 5.0 | 42 |  | **1,676** | **3,713†** |
 
 Run 11 failed for the hot row, with 81 ms. In runs 19 and 23, single transactions took up to 1,244 and 620 ms. In runs 28 and 30, the collapse began under 6 to 8 cores of steal time, while no staging ran.
+
+Runs 31 to 36 alternated between d9f49e7e, which has none of this, and bc7dd94e, which has E. They ran on one machine, at 56,600 writes/s, with `--branch-cpus 28-31` and a deadline of 20 s.
+No credit landed by then. Two healthy runs of each are too few to show an improvement. In runs 31 and 36, customers were behind before any proposal, and then fell seconds behind with either version.
+
+| Run | Commit | Cores of steal time, quiet | Quiet | `burst` | `credit` |
+| --- | --- | --- | --- | --- | --- |
+| 31 | d9f49e7e | 0.9 | 91 | **5,014†** | **10,822†** |
+| 32 | bc7dd94e | 0.0 | 8 | 27 | **94†** |
+| 33 | d9f49e7e | 0.1 | 9 | 20 | **119†** |
+| 34 | bc7dd94e | 0.0 | 8 | 22 | 44† |
+| 35 | d9f49e7e | 0.0 | 12 | 20 | **72†** |
+| 36 | bc7dd94e | 1.1 | 488 | **5,313†** | **11,289†** |
 
 **Tests.** `customer_lag_test.go` in internal/cluster/primaryload. `TestSaturationRemovesTheTriggersUntilThePrimaryHasHeadroom`, `TestRepairWaitsForCustomersWhoLag`, `TestLogHasItsFreeSpaceMapBeforeItsFirstWriter`
 and `TestStandbyThatHasNotReplayedTheJobIsNamedAsTheCause` in internal/engine/shadow. `TestSmallScorecardAcceptsNoRefusalOfAValidProposal` in internal/testing/bench.
