@@ -29,6 +29,11 @@ SELECT json_build_object(
   'columns', (
     SELECT json_object_agg(attname, json_build_object(
         'type_name', typname,
+        'timestamp_type', (
+          WITH RECURSIVE bases (oid, modifier) AS (
+            SELECT atttypid, atttypmod UNION ALL SELECT typbasetype, typtypmod FROM bases JOIN pg_type USING (oid) WHERE typtype = 'd')
+          SELECT format_type(oid, modifier) FROM bases WHERE oid IN ('pg_catalog.timestamptz'::regtype, 'pg_catalog.timestamp'::regtype)),
+        'is_json', pg_basetype(atttypid) IN ('pg_catalog.json'::regtype, 'pg_catalog.jsonb'::regtype),
         'is_virtual', attgenerated = 'v',
         'forbids_toast', attstorage = 'p' AND typstorage <> 'p',
         'generation', CASE WHEN attgenerated <> '' THEN pg_get_expr(adbin, adrelid) END,

@@ -8,12 +8,19 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgland/pgland/internal/engine/overwrite"
-	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
+
+// logTimeNames are the names, in lower case and without underscores, of a time that only says when its row was logged.
+var logTimeNames = []string{
+	"archivedat", "at", "auditedat", "auditedon", "changedat", "changedon", "createdat", "createdon", "insertedat", "loggedat", "loggedon",
+	"recordedat", "recordedon", "stamp", "timestamp",
+}
+
+func isLogTime(name string) bool {
+	return slices.Contains(logTimeNames, strings.ToLower(strings.ReplaceAll(name, "_", "")))
+}
 
 // addTimeOrderGuards adds the guards for the rows that the change writes to the permanent table t.
 func (p *planner) addTimeOrderGuards(t *table) {
@@ -30,90 +37,186 @@ func (p *planner) addTimeOrderGuards(t *table) {
 	addGuard(t.unit, t.formatInvertedUpdates())
 	for _, added := range t.fragments {
 		addGuard(added.owner, added.formatInvertedInserts())
+		addGuard(added.owner, added.formatInvertedDocuments())
 	}
 }
 
-func (t *table) listTimestampColumns() []catalog.Column {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(column catalog.Column) bool {
-		return column.TypeOID != pgtype.TimestamptzOID && column.TypeOID != pgtype.TimestampOID
-	})
+// timestampColumn is a column of the row t whose base type is typeName.
+type timestampColumn struct {
+	name     string
+	typeName string
 }
 
-// formatStagedTimeComparison compares column of the row t with the staged time, at the column's precision.
-func formatStagedTimeComparison(column catalog.Column, operator string) string {
-	return fmt.Sprintf(`t.%s OPERATOR(pg_catalog.%s) CAST(CURRENT_TIMESTAMP AS %s)`, syntax.QuoteIdentifier(column.Name), operator, column.TypeName)
+func (t *table) listTimestampColumns() (columns []timestampColumn) {
+	for _, name := range t.ListColumnNames() {
+		if t.facts.Columns[name].TimestampType != "" {
+			columns = append(columns, timestampColumn{name, t.facts.Columns[name].TimestampType})
+		}
+	}
+	return columns
 }
 
-// formatIsDuringStaging returns the condition that column of the row t is after the staged time, and not in the future.
-func formatIsDuringStaging(column catalog.Column) string {
-	return fmt.Sprintf(`(%s AND t.%s OPERATOR(pg_catalog.<=) CAST(pg_catalog.clock_timestamp() AS %s))`,
-		formatStagedTimeComparison(column, ">"), syntax.QuoteIdentifier(column.Name), column.TypeName)
+// formatValue returns the column of the row alias, in c's base type.
+func (c timestampColumn) formatValue(alias, name string) string {
+	return fmt.Sprintf(`CAST(%s.%s AS %s)`, alias, syntax.QuoteIdentifier(name), c.typeName)
+}
+
+// formatStagedTimeComparison compares c with the staged time, at its precision.
+func (c timestampColumn) formatStagedTimeComparison(operator string) string {
+	return fmt.Sprintf(`%s OPERATOR(pg_catalog.%s) CAST(CURRENT_TIMESTAMP AS %s)`, c.formatValue("t", c.name), operator, c.typeName)
+}
+
+// formatIsDuringStaging returns the condition that c is after the staged time, and not in the future.
+func (c timestampColumn) formatIsDuringStaging() string {
+	return fmt.Sprintf(`(%s AND %s OPERATOR(pg_catalog.<=) CAST(pg_catalog.clock_timestamp() AS %s))`,
+		c.formatStagedTimeComparison(">"), c.formatValue("t", c.name), c.typeName)
+}
+
+// formatIsCustomersTime also requires that c is not the staged time plus whole seconds, as a deadline is.
+// It recognizes a customer's time whatever has passed it to c.
+func (c timestampColumn) formatIsCustomersTime() string {
+	return fmt.Sprintf(`CASE WHEN %s THEN pg_catalog.mod(EXTRACT(epoch FROM %s OPERATOR(pg_catalog.-) CAST(CURRENT_TIMESTAMP AS %s)), 1) OPERATOR(pg_catalog.<>) 0 END`,
+		c.formatIsDuringStaging(), c.formatValue("t", c.name), c.typeName)
+}
+
+// mayEndPeriod is false if the staged time in c only says when its row was written.
+func (c timestampColumn) mayEndPeriod() bool {
+	return !isLogTime(c.name) && !overwrite.IsModificationTime(c.name)
+}
+
+func formatDisjunction(conditions []string) string {
+	if len(conditions) == 0 {
+		return "false"
+	}
+	return "(" + strings.Join(conditions, " OR ") + ")"
 }
 
 // formatInvertedUpdates returns a query for the keys of the rows to which a statement assigns the staged time, although
-// all their other times are later. It returns nil if t cannot have such a row.
+// all their other times are later, or beside a customer's time that it also assigns. It returns nil if t cannot have such a row.
 func (t *table) formatInvertedUpdates() formatter {
 	var stamps []string
+	var periodEnds []string
 	var laterTimes []string
-	var conditions []string
+	var assignedTimes []string
+	conditions := []string{"true"}
 	for _, column := range t.listTimestampColumns() {
-		isWritten := slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool { return slices.Contains(write.columns, column.Name) })
+		isWritten := slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool { return slices.Contains(write.columns, column.name) })
 		switch {
-		case overwrite.IsModificationTime(column.Name):
-		case t.isAssigned(column.Name):
-			stamps = append(stamps, formatStagedTimeComparison(column, "="))
+		case overwrite.IsModificationTime(column.name):
+		case t.isAssigned(column.name):
+			stamps = append(stamps, column.formatStagedTimeComparison("="))
+			if column.mayEndPeriod() {
+				periodEnds = append(periodEnds, column.formatStagedTimeComparison("="))
+			}
+			if !t.mayBeGenerated(column.name) {
+				assignedTimes = append(assignedTimes, column.formatIsCustomersTime())
+			}
 		case !isWritten:
-			laterTimes = append(laterTimes, formatIsDuringStaging(column))
-			conditions = append(conditions, `(`+formatStagedTimeComparison(column, "<=")+`) IS NOT TRUE`)
+			laterTimes = append(laterTimes, column.formatIsDuringStaging())
+			conditions = append(conditions, `(`+column.formatStagedTimeComparison("<=")+`) IS NOT TRUE`)
 		}
 	}
-	if len(stamps) == 0 || len(laterTimes) == 0 {
+	if len(stamps) == 0 || len(stamps)+len(laterTimes) < 2 {
 		return nil
 	}
 	return func(w workspace) string {
-		return w.expand(t, `SELECT {t.origin} FROM {new} t WHERE %t AND %s AND (%s) AND (%s)`,
-			!w.isComparison(), strings.Join(conditions, " AND "), strings.Join(stamps, " OR "), strings.Join(laterTimes, " OR "))
+		return w.expand(t, `SELECT {t.origin} FROM {new} t WHERE %t AND (%s AND %s AND %s OR %s AND %s)`, !w.isComparison(),
+			strings.Join(conditions, " AND "), formatDisjunction(stamps), formatDisjunction(laterTimes), formatDisjunction(periodEnds), formatDisjunction(assignedTimes))
 	}
 }
 
-// formatInvertedInserts returns a query for the origins of the rows that have the staged time and a later time of their
-// origin's live row s. A copy under the same name counts only if the change replaces it in the origin's staged row k.
-// It returns nil if f cannot have such a row.
+// formatInvertedInserts returns a query for the origins of the rows that have the staged time and a later one. Beside any
+// staged time, that is a time of their origin's live row s under another name. Beside one that may end a period, it is any
+// customer's time, except a copy under the same name that the change does not replace. It returns nil if f cannot have such a row.
 func (f *fragment) formatInvertedInserts() formatter {
-	source := f.owner.table
 	columns := f.table.listTimestampColumns()
-	if source == nil || len(columns) < 2 || len(source.listTimestampColumns()) == 0 {
+	if len(columns) < 2 {
 		return nil
 	}
 	var stamps []string
+	var periodEnds []string
 	var laterTimes []string
-	var copies []string
 	for _, column := range columns {
-		stamps = append(stamps, formatStagedTimeComparison(column, "="))
-		laterTimes = append(laterTimes, formatIsDuringStaging(column))
-		hasSameName := source.FindColumn(column.Name) >= 0
-		for _, sourceColumn := range source.listTimestampColumns() {
-			sourceName := syntax.QuoteIdentifier(sourceColumn.Name)
-			condition := fmt.Sprintf(`%s AND t.%s OPERATOR(pg_catalog.=) CAST(s.%s AS %s)`,
-				formatIsDuringStaging(column), syntax.QuoteIdentifier(column.Name), sourceName, column.TypeName)
-			switch {
-			case sourceColumn.Name == column.Name:
-				copies = append(copies, condition+source.expand(` AND EXISTS (SELECT FROM {work} k WHERE {k=s} AND k.%s OPERATOR(pg_catalog.<>) s.%[1]s)`, sourceName))
-			case !hasSameName:
-				copies = append(copies, condition)
-			}
+		stamps = append(stamps, column.formatStagedTimeComparison("="))
+		laterTimes = append(laterTimes, column.formatIsDuringStaging())
+		if column.mayEndPeriod() {
+			periodEnds = append(periodEnds, column.formatStagedTimeComparison("="))
 		}
 	}
-	if len(copies) == 0 {
-		return nil
+	return func(w workspace) string {
+		var renamedCopies []string
+		var periodStarts []string
+		for _, column := range columns {
+			renamedCopies = append(renamedCopies, f.listRenamedCopies(w, column)...)
+			periodStarts = append(periodStarts, f.listPeriodStarts(w, column)...)
+		}
+		return fmt.Sprintf(`SELECT t.%s FROM %s t WHERE %t AND CASE WHEN %s AND %s THEN %s OR %s AND %s END`, originColumn, f.getName(w), !w.isComparison(),
+			formatDisjunction(stamps), formatDisjunction(laterTimes), formatDisjunction(renamedCopies), formatDisjunction(periodEnds), formatDisjunction(periodStarts))
 	}
+}
+
+// hasSourceColumn is true if the origins of f are rows of a table that has a column with the given name.
+func (f *fragment) hasSourceColumn(name string) bool {
+	return f.owner.table != nil && f.owner.table.FindColumn(name) >= 0
+}
+
+// formatIsCopy returns the condition that column equals sourceName in the live row s of the origin, and that s meets condition.
+func (f *fragment) formatIsCopy(w workspace, column timestampColumn, sourceName, condition string) string {
+	source := f.owner.table
 	var originKey []string
 	for _, name := range source.Key {
-		originKey = append(originKey, source.expand(`(t.%s::{keys}).%s`, originColumn, syntax.QuoteIdentifier(name)))
+		originKey = append(originKey, w.expand(source, `(t.%s::{keys}).%s`, originColumn, syntax.QuoteIdentifier(name)))
+	}
+	return w.expand(source, `EXISTS (SELECT FROM {table} s WHERE %s AND %s OPERATOR(pg_catalog.=) %s AND %s OFFSET 0)`,
+		source.formatKeyMatch(source.listKeyColumns("s"), originKey), column.formatValue("t", column.name), column.formatValue("s", sourceName), condition)
+}
+
+// listRenamedCopies returns the conditions under which column has a later time from another column of the origin.
+func (f *fragment) listRenamedCopies(w workspace, column timestampColumn) (conditions []string) {
+	if f.owner.table == nil || f.hasSourceColumn(column.name) {
+		return nil
+	}
+	for _, sourceColumn := range f.owner.table.listTimestampColumns() {
+		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, sourceColumn.name, "true"))
+	}
+	return conditions
+}
+
+// listPeriodStarts returns the conditions under which column has a later time that the origin's staged row k does not keep under that name.
+func (f *fragment) listPeriodStarts(w workspace, column timestampColumn) (conditions []string) {
+	isCopy := "false"
+	if f.hasSourceColumn(column.name) && f.owner.table.facts.Columns[column.name].TimestampType != "" {
+		isCopy = f.formatIsCopy(w, column, column.name, "true")
+		isReplaced := w.expand(f.owner.table, `EXISTS (SELECT FROM {work} k WHERE {k=s} AND %s OPERATOR(pg_catalog.<>) %s)`,
+			column.formatValue("k", column.name), column.formatValue("s", column.name))
+		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, column.name, isReplaced))
+	}
+	if !f.table.mayBeGenerated(column.name) {
+		conditions = append(conditions, column.formatIsCustomersTime()+` AND NOT `+isCopy)
+	}
+	return conditions
+}
+
+// formatInvertedDocuments returns a query for the origins of the rows with a JSON object that has the staged time and a customer's
+// time. A column or a key with the name of one of the origin's columns is a copy of that. It returns nil if f cannot have such a row.
+func (f *fragment) formatInvertedDocuments() formatter {
+	copiedKeys := []string{"''"}
+	if f.owner.table != nil {
+		for _, name := range f.owner.table.ListColumnNames() {
+			copiedKeys = append(copiedKeys, syntax.QuoteLiteral(name))
+		}
+	}
+	var conditions []string
+	for _, name := range f.table.ListColumnNames() {
+		if f.table.facts.Columns[name].IsJSON && !f.hasSourceColumn(name) && !f.table.mayBeGenerated(name) {
+			conditions = append(conditions, fmt.Sprintf(`pgland_shadow.has_inverted_period(t.%s::pg_catalog.text, CURRENT_TIMESTAMP, ARRAY[%s], '{%s, updatedat, modifiedat}')`,
+				syntax.QuoteIdentifier(name), strings.Join(copiedKeys, ", "), strings.Join(logTimeNames, ", ")))
+		}
+	}
+	if len(conditions) == 0 {
+		return nil
 	}
 	return func(w workspace) string {
-		return w.expand(source, `SELECT t.%s FROM %s t WHERE %t AND CASE WHEN (%s) AND (%s) THEN EXISTS (SELECT FROM {table} s WHERE %s AND (%s) OFFSET 0) END`,
-			originColumn, f.getName(w), !w.isComparison(), strings.Join(stamps, " OR "), strings.Join(laterTimes, " OR "),
-			source.formatKeyMatch(source.listKeyColumns("s"), originKey), strings.Join(copies, " OR "))
+		return fmt.Sprintf(`SELECT t.%s FROM %s t WHERE %t AND %s`, originColumn, f.getName(w), !w.isComparison(), formatDisjunction(conditions))
 	}
 }

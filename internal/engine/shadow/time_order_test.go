@@ -26,6 +26,9 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 		endSQL    = `UPDATE plans SET ended_at = now()`
 		updateSQL = `UPDATE plans SET price = 0 WHERE id = 7`
 		insertSQL = `INSERT INTO plans (id, price) VALUES (0, 0)`
+		signSQL   = `UPDATE contracts SET signed_at = now() WHERE id = 7`
+
+		contractsSQL = `CREATE TABLE contracts (id int PRIMARY KEY, signed_at timestamptz); INSERT INTO contracts SELECT id, created_at FROM plans;`
 	)
 	periodSQL := formatHistory(`valid_from timestamptz, valid_to timestamptz`, `OLD.updated_at, now()`)
 	for name, test := range map[string]struct{ schema, change, write, expectedCause string }{
@@ -34,11 +37,48 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 		"copy of the old row":       {formatHistory(`LIKE plans, valid_to timestamptz`, `OLD.*, now()`), raiseSQL, updateSQL, "later than the start of staging"},
 		"range":                     {formatHistory(`period tstzrange`, `tstzrange(OLD.updated_at, now())`), raiseSQL, updateSQL, "SQLSTATE 22000"},
 		"end of a new row":          {"", endSQL, insertSQL, "later than the start of staging"},
-		"no later time":             {periodSQL, raiseSQL, `DELETE FROM plans WHERE id = 7`, ""},
-		"end of an updated row":     {"", endSQL, updateSQL, ""},
-		"new row that is excluded":  {"", endSQL + ` WHERE created_at <= now()`, insertSQL, ""},
-		"modification time":         {"", raiseSQL + `, updated_at = now()`, insertSQL, ""},
-		"copy of the new row":       {formatHistory(`LIKE plans, logged_at timestamptz`, `NEW.*, now()`), raiseSQL, insertSQL + `;` + updateSQL, ""},
+		"period of domains": {
+			`CREATE DOMAIN rounded_time AS timestamptz(3); CREATE DOMAIN event_time AS rounded_time CHECK (VALUE > '2000-01-01');` +
+				formatHistory(`valid_from event_time, valid_to event_time`, `OLD.updated_at, now()`), raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"end of a new row in a domain": {
+			`CREATE DOMAIN event_time AS timestamptz; ALTER TABLE plans ALTER ended_at TYPE event_time, ALTER created_at TYPE event_time;`,
+			endSQL, insertSQL, "later than the start of staging",
+		},
+		"period from JSON": {
+			`ALTER TABLE plans ADD details jsonb;` + formatHistory(`valid_from timestamptz, valid_to timestamptz`, `(OLD.details ->> 'start')::timestamptz, now()`),
+			raiseSQL, `UPDATE plans SET details = jsonb_build_object('start', clock_timestamp()) WHERE id = 7`, "later than the start of staging",
+		},
+		"period in JSON": {
+			formatHistory(`period json`, `json_build_object('from', OLD.updated_at, 'to', now())`), raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"computed start": {
+			formatHistory(`valid_from timestamptz, valid_to timestamptz`, `OLD.updated_at + '1 microsecond', now()`), raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"period from a join": {
+			contractsSQL + `CREATE TABLE periods (id int PRIMARY KEY, created_at timestamptz, closed_at timestamptz);`,
+			raiseSQL + `; INSERT INTO periods SELECT id, signed_at, now() FROM plans JOIN contracts USING (id)`, signSQL, "later than the start of staging",
+		},
+		"start from a join": {
+			contractsSQL + `ALTER TABLE plans ADD started_at timestamptz;`,
+			"-- pgland:overwrite plans.started_at\n" + endSQL + `, started_at = signed_at FROM contracts WHERE contracts.id = plans.id`, signSQL, "later than the start of staging",
+		},
+		"report from a join": {
+			contractsSQL + `CREATE TABLE reports (id int PRIMARY KEY, signed_at timestamptz, created_at timestamptz DEFAULT now());`,
+			raiseSQL + `; INSERT INTO reports SELECT id, signed_at FROM plans JOIN contracts USING (id)`, signSQL, "",
+		},
+		"deadline":             {formatHistory(`sent_at timestamptz, due_at timestamptz`, `now(), now() + '1 s'`), raiseSQL, updateSQL + `; SELECT pg_sleep(1);` + updateSQL, ""},
+		"audit of the old row": {formatHistory(`LIKE plans, archived_at timestamptz`, `OLD.*, now()`), raiseSQL, insertSQL + `;` + updateSQL, ""},
+		"audit in JSON": {
+			formatHistory(`new_row jsonb, entry jsonb, scalar jsonb, invalid json`,
+				`to_jsonb(NEW), jsonb_build_object('at', now(), 'old', OLD, 'previous', OLD.updated_at), to_jsonb(now()), format('{"to": "%s", "text": "\u0000"}', now())::json`),
+			raiseSQL, insertSQL + `;` + updateSQL, "",
+		},
+		"no later time":            {periodSQL, raiseSQL, `DELETE FROM plans WHERE id = 7`, ""},
+		"end of an updated row":    {"", endSQL, updateSQL, ""},
+		"new row that is excluded": {"", endSQL + ` WHERE created_at <= now()`, insertSQL, ""},
+		"modification time":        {"", raiseSQL + `, updated_at = now()`, insertSQL, ""},
+		"copy of the new row":      {formatHistory(`LIKE plans, logged_at timestamptz`, `NEW.*, now()`), raiseSQL, insertSQL + `;` + updateSQL, ""},
 		"audit with clock readings": {
 			formatHistory(`old_row jsonb, logged_at timestamptz, clock_time timestamptz, due_at timestamptz`, `to_jsonb(OLD), now(), now() + random() * interval '1 ms', now() + '1 ms'`),
 			raiseSQL, insertSQL + `;` + updateSQL, "",

@@ -38,3 +38,24 @@ BEGIN
     SELECT unnest(polled_oids) FROM pgland_shadow.jobs WHERE id = job UNION ALL SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = table_oid)
   SELECT table_oid::regclass FROM tree;
 END $$;
+
+-- True if document is a JSON object with two members that are not in copied_keys: staged_at under a key that is not in log_keys,
+-- and a later time that has passed and is not staged_at plus whole seconds. See time_order.go.
+CREATE OR REPLACE FUNCTION pgland_shadow.has_inverted_period(document text, staged_at timestamptz, copied_keys text[], log_keys text[]) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  members jsonb;
+BEGIN
+  IF strpos(document, to_char(staged_at, ':SS')) = 0 OR NOT starts_with(ltrim(document, E' \t\r\n'), '{') OR NOT pg_input_is_valid(document, 'jsonb') THEN
+    RETURN false;
+  END IF;
+  members := document::jsonb - copied_keys;
+  IF members = '{}' THEN
+    RETURN false;
+  END IF;
+  RETURN (
+    SELECT bool_or(stored_at = staged_at AND lower(replace(key, '_', '')) <> ALL (log_keys))
+      AND bool_or(CASE WHEN stored_at > staged_at AND stored_at <= clock_timestamp() THEN extract(epoch FROM stored_at - staged_at) % 1 <> 0 END)
+    FROM (SELECT key, CASE WHEN value LIKE '____-__-_____:__:%' AND pg_input_is_valid(value, 'timestamptz') THEN value::timestamptz END
+          FROM jsonb_each_text(members) OFFSET 0) times (key, stored_at));
+END $$;
