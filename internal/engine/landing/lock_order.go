@@ -83,8 +83,15 @@ func (a *attempt) redirectSequences(ctx context.Context) error {
 	// A conflict can also appear as a unique violation.
 	growthCount := min(a.rangeConflictCount+a.unfencedErrorCount, maxRangeGrowthCount)
 	duration := (minRangeDuration + 2*a.plan.TransactionDuration) << (2 * growthCount)
+	var valueCounts []int64
+	for _, counts := range a.request.AuthorResult.Tables {
+		if counts.Inserted > 0 {
+			valueCounts = append(valueCounts, counts.Inserted)
+		}
+	}
 	batch := &pgx.Batch{}
-	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3, $4)`, a.transaction.Secret, names, duration, a.firstRangePositions).QueryRow(func(row pgx.Row) error {
+	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3, $4, $5, $6)`,
+		a.transaction.Secret, names, duration, a.firstRangePositions, a.plan.TransactionDuration, valueCounts).QueryRow(func(row pgx.Row) error {
 		if a.firstRangePositions != nil {
 			return row.Scan(nil)
 		}

@@ -33,7 +33,7 @@ func (r *Replay) usePrivateSequences(ctx context.Context, names []string, estima
 	}
 	batch := &pgx.Batch{}
 	// With a duration of 0, the range begins at the sequence's next value.
-	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3, $4)`, r.Transaction.Secret, names, time.Duration(0), []int64(nil))
+	batch.Queue(`SELECT pgland.redirect_sequences($1, $2, $3, $4, $5, $6)`, r.Transaction.Secret, names, time.Duration(0), []int64(nil), time.Duration(0), []int64(nil))
 	r.Transaction.QueueOwnWrites(batch)
 	return true, r.Transaction.Send(ctx, batch)
 }

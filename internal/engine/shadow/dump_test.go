@@ -54,15 +54,14 @@ func TestOwnerCanWriteAfterRestoringADumpOfAStagedJob(t *testing.T) {
 	assert.EqualValues(t, 1, tag.RowsAffected())
 }
 
-// This is expected to fail: pg_dump --table includes the job's trigger, but not its function.
 func TestTableDumpOfAStagedJobOmitsItsTrigger(t *testing.T) {
 	f := newFixture(t, "")
-	current := f.stage(f.submit(addPoint))
-	output, err := exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--schema-only", "--table=accounts", f.AdminURL).Output()
+	current := f.stage(f.submit(addPoint + `UPDATE ledger SET amount = amount + 1`))
+	output, err := exec.CommandContext(t.Context(), f.Instance.Binaries.GetPath("pg_dump"), "--schema-only", "--table=accounts", "--table=ledger*", f.AdminURL).Output()
 	require.NoError(t, err)
 	f.requireLanded(current)
-	require.Contains(t, string(output), "EXECUTE FUNCTION pgland_shadow.log_")
-	t.Skip("expected failure: the dump has a trigger whose function exists only during the job")
+	require.Contains(t, string(output), "CREATE TRIGGER touch")
+	require.NotContains(t, string(output), "pgland_shadow")
 }
 
 // A copy without rows has a placeholder, which violates its constraints.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -42,10 +43,15 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 			return err
 		}
 	}
-	duration := minRangeDuration + maxSlowdown*(execution.SumDurations(j.expected.Durations)+time.Duration(j.countCopiedRows())*copyRowDuration)
+	expectedDuration := execution.SumDurations(j.expected.Durations) + time.Duration(j.countCopiedRows())*copyRowDuration
+	duration := minRangeDuration + maxSlowdown*expectedDuration
 	for _, oid := range j.rangedSequenceOIDs {
-		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5)`,
-			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0)
+		useDuration := setupDuration + expectedDuration
+		if j.mayFormatValues(oid) {
+			useDuration = math.MaxInt64 // A gap that customers' use extends to a further digit is then declined instead of shortened.
+		}
+		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5, $6, $7)`,
+			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0, useDuration, j.countRangeValues(oid))
 		if err == nil {
 			err = j.checkRangeDigits(ctx, oid)
 		}
@@ -56,29 +62,41 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 	return nil
 }
 
-// checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code may format them.
-func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
-	var rowCount int64
-	isRead := false
+// countRangeValues returns the number of values of sequenceOID that the rehearsal's inserted rows can have.
+func (j *job) countRangeValues(sequenceOID uint32) (valueCount int64) {
+	for _, t := range j.tables {
+		for _, column := range t.facts.Columns {
+			if column.SequenceOID == sequenceOID && len(t.fragments) > 0 {
+				valueCount += j.expected.getWrites(t.Table).Inserted
+			}
+		}
+	}
+	return valueCount
+}
+
+// mayFormatValues is true if an expression, a trigger or an effect may truncate a value of sequenceOID.
+func (j *job) mayFormatValues(sequenceOID uint32) (isRead bool) {
 	for _, t := range j.tables {
 		for name, column := range t.facts.Columns {
 			isSource := column.SequenceOID == sequenceOID && len(t.fragments) > 0
-			if isSource {
-				rowCount += j.expected.getWrites(t.Table).Inserted
-			}
 			// A statement or a trigger can have computed such a column from the sequence's values.
 			mayBeCopy := slices.Contains(t.generatedColumns, name) && !slices.Contains(t.generatedDefaults, name)
 			isRead = isRead || (mayBeCopy && j.stepTraits.LimitsWidth) || ((isSource || mayBeCopy) && (t.mayFormatOnInsert(name) || j.mayFormatInEffect(t)))
 		}
 	}
-	if !isRead {
+	return isRead
+}
+
+// checkRangeDigits declines a range whose values would have more digits than those of plain SQL, if code may format them.
+func (j *job) checkRangeDigits(ctx context.Context, sequenceOID uint32) error {
+	if !j.mayFormatValues(sequenceOID) {
 		return nil
 	}
 	var sequenceName string
 	var hasMoreDigits bool
 	err := j.workers[0].GetConnection().QueryRow(ctx, `SELECT $1::oid::regclass::text, pg_catalog.length((seqstart + ($3::numeric - 1) * seqincrement)::text)
 		  > pg_catalog.length((coalesce(pg_catalog.pg_sequence_last_value($1::oid), seqmin) + $3::numeric * seqincrement)::text)
-		FROM pg_catalog.pg_sequence WHERE seqrelid = $2::text::regclass`, sequenceOID, getObjectName("range", j.id, sequenceOID), rowCount).Scan(&sequenceName, &hasMoreDigits)
+		FROM pg_catalog.pg_sequence WHERE seqrelid = $2::text::regclass`, sequenceOID, getObjectName("range", j.id, sequenceOID), j.countRangeValues(sequenceOID)).Scan(&sequenceName, &hasMoreDigits)
 	if err == nil && hasMoreDigits {
 		refusal := newDeclination("it would skip to values of sequence %s that have more digits, and an expression, a trigger or an effect may format those", sequenceName)
 		refusal.Hint = "Put the INSERT before every UPDATE and DELETE."

@@ -10,10 +10,32 @@
 --
 -- SQLSTATE PL021: the sequence has reached the range.
 
+-- Returns each value at which the range partitions of a column that target fills are interrupted.
+CREATE OR REPLACE FUNCTION pgland.list_partition_ends(target oid) RETURNS TABLE (end_value numeric, has_default boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN QUERY WITH RECURSIVE filled (root_oid, table_oid, column_name) AS (
+    SELECT attrelid, attrelid, attname FROM (
+      SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON classid = d.tableoid AND objid = d.oid WHERE refclassid = 'pg_class'::regclass AND refobjid = target
+      UNION SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'i') uses (table_oid, number)
+      JOIN pg_attribute ON attrelid = table_oid AND attnum = number JOIN pg_class c ON c.oid = attrelid WHERE relkind = 'p' AND NOT relispartition
+    UNION SELECT root_oid, inhrelid, column_name FROM filled JOIN pg_inherits ON inhparent = table_oid JOIN pg_partitioned_table ON partrelid = inhrelid
+  ), bounds AS MATERIALIZED (
+    -- A bound is printed as FOR VALUES FROM ('1') TO ('9').
+    SELECT root_oid, partdefid <> 0 AS has_default_partition, btrim(split_part(split_part(bound, '(', 2), ')', 1), '''') AS lower_bound,
+      btrim(split_part(bound, '(', 3), ''')') AS upper_bound
+    FROM filled JOIN pg_partitioned_table ON partrelid = table_oid AND partstrat = 'r' AND partnatts = 1
+      JOIN pg_attribute ON attrelid = table_oid AND attnum = partattrs[0] AND attname = column_name
+      JOIN pg_inherits ON inhparent = table_oid JOIN pg_class c ON c.oid = inhrelid, pg_get_expr(relpartbound, 0) bound)
+  SELECT upper_bound::numeric, has_default_partition FROM bounds
+  WHERE pg_input_is_valid(upper_bound, 'numeric') AND (root_oid, upper_bound) NOT IN (SELECT root_oid, lower_bound FROM bounds);
+END $$;
+
 -- Returns a position that target is unlikely to pass within duration, by a sample of its rate. The
 -- distance is at most 1% of the values that remain for the sequence and for the columns that it fills.
 -- has_conflicted is true once customers have reached an earlier range of the same landing.
-CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval, has_conflicted boolean) RETURNS bigint
+-- The landing is expected to take expected_duration, and to use as many values as one element of value_counts says.
+CREATE OR REPLACE FUNCTION pgland.predict_sequence_position(target oid, duration interval, has_conflicted boolean, expected_duration interval, value_counts bigint[]) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
@@ -29,6 +51,7 @@ DECLARE
   observed_count numeric;
   step_count numeric;
   remaining_count numeric;
+  expected_count numeric;
 BEGIN
   PERFORM pg_sleep(sample_seconds);
   last_position := pgland.get_sequence_position(definition);
@@ -44,6 +67,18 @@ BEGIN
     step_count := least(step_count, 2 * observed_count + (10::numeric ^ length(abs(last_position)::text) - last_position) / definition.seqincrement / 100);
   END IF;
   step_count := least(step_count, remaining_count / 100);
+  -- The gap takes at most half of the values between plain SQL's last one and a further digit or the end of the partitions.
+  -- If customers use that half meanwhile, they are about to pass the limit anyway, and only one that fails an insert still applies.
+  IF step_count >= 1 THEN
+    expected_count := (last_position - earlier_position) / definition.seqincrement * extract(epoch FROM expected_duration) / sample_seconds;
+    step_count := least(step_count, (
+      WITH ends AS MATERIALIZED (SELECT * FROM pgland.list_partition_ends(target))
+      SELECT min(free_count / 2)
+      FROM (SELECT last_position + value_count::numeric * definition.seqincrement FROM unnest(value_counts) value_count) plain (last_value),
+        LATERAL (TABLE ends UNION ALL SELECT 10::numeric ^ length(abs(last_value)::text), true) limits (end_value, can_be_passed),
+        LATERAL (SELECT (end_value - 1 - last_value) / definition.seqincrement) distance (free_count)
+      WHERE free_count >= 0 AND NOT (can_be_passed AND (has_conflicted OR expected_count > free_count / 2))));
+  END IF;
   RETURN last_position + floor(greatest(step_count, 0)) * definition.seqincrement;
 END $$;
 
@@ -101,7 +136,9 @@ END $$;
 -- Makes nextval on the sequences with names return values of a range until the verdict, which is expected within duration.
 -- Each gets the file of a scratch sequence, so defaults, identity columns, stored code and currval run unchanged.
 -- It returns the position that precedes each range. first_positions is that result of the landing's first attempt, or NULL.
-CREATE OR REPLACE FUNCTION pgland.redirect_sequences(secret text, names text[], duration interval, first_positions bigint[]) RETURNS bigint[]
+-- The last two arguments are those of predict_sequence_position.
+CREATE OR REPLACE FUNCTION pgland.redirect_sequences(
+  secret text, names text[], duration interval, first_positions bigint[], expected_duration interval, value_counts bigint[]) RETURNS bigint[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   targets oid[];
@@ -113,7 +150,7 @@ DECLARE
 BEGIN
   PERFORM pgland.require_secret(secret);
   -- A proposal's code cannot be this statement, even if it has registered a secret.
-  IF current_query() <> 'SELECT pgland.redirect_sequences($1, $2, $3, $4)' THEN
+  IF current_query() <> 'SELECT pgland.redirect_sequences($1, $2, $3, $4, $5, $6)' THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
   PERFORM pg_sequence_last_value(unnest(pgland.find_redirectable_sequences(names))); -- Its lock excludes ALTER SEQUENCE.
@@ -138,7 +175,7 @@ BEGIN
     -- The row lock waits for another landing that has redirected target.
     INSERT INTO pgland.pending_objects SELECT 'sequence_file', oid, relfilenode::bigint FROM pg_class WHERE oid = target FOR UPDATE;
     has_conflicted := (pg_sequence_last_value(target) > first_positions[cardinality(positions) + 1]) IS TRUE;
-    positions := positions || setval(scratch, pgland.predict_sequence_position(target, duration, has_conflicted));
+    positions := positions || setval(scratch, pgland.predict_sequence_position(target, duration, has_conflicted, expected_duration, value_counts));
     INSERT INTO pgland.pending_objects VALUES ('sequence_range', target, positions[cardinality(positions)]);
     UPDATE pg_class SET relfilenode = pg_relation_filenode(scratch) WHERE oid = target;
   END LOOP;

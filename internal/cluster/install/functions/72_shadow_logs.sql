@@ -206,8 +206,10 @@ BEGIN
   FOREACH target IN ARRAY targets LOOP
     PERFORM pgland_shadow.begin_attachment_change(target), pgland_shadow.move_guard(format('guard_%s_%s', job, target), target);
     WITH moved AS (
-      UPDATE pg_trigger SET (tgrelid, tgname, tgenabled) = (target, new_name, 'A')
-      FROM unnest(ARRAY['log_' || target, 'guard_' || target]::name[], pgland_shadow.list_trigger_names(job)) renamed (old_name, new_name)
+      -- pg_dump omits a trigger that is internal or has a parent. An internal one fails the owner's DISABLE TRIGGER ALL,
+      -- and detaching a partition drops one with a parent.
+      UPDATE pg_trigger SET (tgrelid, tgname, tgenabled, tgisinternal, tgparentid) = (target, new_name, 'A', is_partition, CASE WHEN is_partition THEN 0 ELSE oid END)
+      FROM (SELECT relispartition FROM pg_class WHERE oid = target) live (is_partition), unnest(ARRAY['log_' || target, 'guard_' || target]::name[], pgland_shadow.list_trigger_names(job)) renamed (old_name, new_name)
       WHERE tgrelid = gate AND tgname = old_name RETURNING oid)
     UPDATE pg_depend SET refobjid = target WHERE classid = 'pg_trigger'::regclass AND objid = ANY (ARRAY(TABLE moved)) AND refclassid = 'pg_class'::regclass;
     UPDATE pg_class SET relhastriggers = true WHERE oid = target AND NOT relhastriggers;

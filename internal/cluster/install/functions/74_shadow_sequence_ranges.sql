@@ -1,6 +1,7 @@
 -- The ranges of a job: see 28_sequence_ranges.sql. Its sessions draw from the sequence range_J_S instead of the sequence S.
 
-CREATE OR REPLACE FUNCTION pgland_shadow.create_sequence_range(job bigint, secret text, target oid, duration interval, has_conflicted boolean) RETURNS void
+CREATE OR REPLACE FUNCTION pgland_shadow.create_sequence_range(
+  job bigint, secret text, target oid, duration interval, has_conflicted boolean, expected_duration interval, value_count bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 DECLARE
   definition pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = target);
@@ -15,7 +16,7 @@ BEGIN
   END IF;
   -- The claim itself takes the first value of a sequence that was never called.
   EXECUTE format('CREATE SEQUENCE %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s', name, definition.seqincrement, definition.seqmin, definition.seqmax,
-    least(pgland.predict_sequence_position(target, duration, has_conflicted)::numeric
+    least(pgland.predict_sequence_position(target, duration, has_conflicted, expected_duration, ARRAY[value_count])::numeric
       + definition.seqincrement * CASE WHEN pg_sequence_last_value(target) IS NULL THEN 2 ELSE 1 END, definition.seqmax));
   PERFORM pgland_shadow.set_privileges(name, 'USAGE', pgland.get_proposal_role());
 END $$;
