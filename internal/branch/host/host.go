@@ -217,7 +217,7 @@ func lockDataDirectory(directory string) (*os.File, error) {
 // connectToPrimary waits for a primary. It returns nil and no error if ctx ends.
 func connectToPrimary(ctx context.Context, url string, logger *slog.Logger) (*primary.Pool, error) {
 	for ctx.Err() == nil {
-		pool, err := primary.Connect(ctx, url, logger, primary.WithStoredEvidence())
+		pool, err := primary.Connect(ctx, url, logger, primary.WithStoredEvidence(), primary.WithTrustedStandbyNames())
 		if err == nil || (!errors.Is(err, primary.ErrNoPrimary) && ctx.Err() == nil) {
 			return pool, err
 		}

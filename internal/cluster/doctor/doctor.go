@@ -61,7 +61,7 @@ type inspection struct {
 // inspected.
 func Run(ctx context.Context, url string) ([]Finding, error) {
 	pool, err := primary.ConnectWithoutEventTriggers(func(parameters map[string]string) (*primary.Pool, error) {
-		return primary.Connect(ctx, url, slog.New(slog.DiscardHandler), primary.WithParameters(parameters))
+		return primary.Connect(ctx, url, slog.New(slog.DiscardHandler), primary.WithParameters(parameters), primary.WithTrustedStandbyNames())
 	})
 	if errors.Is(err, postgres.ErrUnsupportedVersion) {
 		return []Finding{{Check: "version", Level: LevelError, Message: err.Error(), Fix: "Use PostgreSQL 17 or 18, or a release of pgland that supports this version."}}, nil

@@ -37,6 +37,8 @@ const (
 	// The flush positions are polled at intervals that double between these.
 	minFlushPollInterval = 250 * time.Microsecond
 	maxFlushPollInterval = 20 * time.Millisecond
+	// memberProbeWait is how long Confirm waits for a probe to show that an uncounted standby is a listed node.
+	memberProbeWait = 2 * probeInterval
 
 	warningRecorderKey = "pgland.warning_recorder"
 )
@@ -90,10 +92,13 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	mark := historyMark{timeline: current.timeline, primaryStartMicroseconds: current.startedAt.UnixMicro()}
 	markerLSN, quorum, err := p.commitMarker(ctx, conn, reads, current.startedAt, &mark.number)
 	backoff := clock.Backoff{MinDelay: minFlushPollInterval, MaxDelay: maxFlushPollInterval}
+	probesAwaitedUntil := time.Now().Add(memberProbeWait)
 	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
-		if err = quorum.checkStandbys(); err == nil {
+		err = quorum.checkStandbys()
+		if err == nil || len(quorum.listMembers()) < len(quorum.Standbys) && time.Now().Before(probesAwaitedUntil) {
 			time.Sleep(backoff.GetDelay(pollCount))
-			quorum, err = scanQuorum(conn.QueryRow(ctx, quorumQuery), p.getListedNodes())
+			nodes := p.getListedNodes()
+			quorum, err = p.scanQuorum(conn.QueryRow(ctx, quorumQuery), nodes)
 		}
 	}
 	if err == nil {

@@ -1,7 +1,17 @@
 package primary
 
+// An application_name is no identity, and the primary cannot tell which node is behind a WAL sender. A sender is
+// identified as that of a node in the Pool's URL as follows:
+//
+//  1. A probe shows that the node's WAL receiver streams under the name. A receiver process has one connection.
+//  2. A later query lists the senders with that name, and the primary's flush position.
+//  3. A later probe shows that the same receiver has flushed WAL beyond that position. So its sender was in the list.
+//
+// The senders are identified once there are as many such receivers. Until then, the name has only the position that a probe reports.
+
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,70 +35,113 @@ func parseStreamingName(conninfo string) (name string) {
 	return name
 }
 
+// receiver is the WAL receiver of a host in the Pool's URL.
+type receiver struct {
+	address   string
+	processID int32
+}
+
 // listedNodes is what the last probes showed of the hosts in the Pool's URL.
 type listedNodes struct {
 	hostCount int
-	// streamingCounts has the number of hosts that receive WAL under each application_name.
-	streamingCounts map[string]int
-	// receivedLSNs has the highest position of the primary's timeline that those hosts have reported as flushed.
-	receivedLSNs map[string]LSN
-	sharedNames  *sync.Map
+	// receivedLSNs has, by application_name, each receiver's flush position on the primary's timeline, or 0.
+	receivedLSNs map[string]map[receiver]LSN
 }
 
 func (p *Pool) getListedNodes() listedNodes {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	nodes := listedNodes{hostCount: len(p.hosts), streamingCounts: map[string]int{}, receivedLSNs: map[string]LSN{}, sharedNames: &p.sharedNames}
+	nodes := listedNodes{hostCount: len(p.hosts), receivedLSNs: map[string]map[receiver]LSN{}}
 	for _, host := range p.hosts {
 		name := host.state.streamingName
 		if name == "" {
 			continue
 		}
-		nodes.streamingCounts[name]++
-		if p.current != nil && host.state.receivedTimeline == p.current.timeline {
-			nodes.receivedLSNs[name] = max(nodes.receivedLSNs[name], host.state.receivedLSN)
+		if nodes.receivedLSNs[name] == nil {
+			nodes.receivedLSNs[name] = map[receiver]LSN{}
 		}
+		var receivedLSN LSN
+		if p.current != nil && host.state.receivedTimeline == p.current.timeline {
+			receivedLSN = host.state.receivedLSN
+		}
+		nodes.receivedLSNs[name][receiver{host.address, host.state.receiverID}] = receivedLSN
 	}
 	return nodes
 }
 
-// discountUnlistedSenders lowers the FlushLSN of a name that other replicas share with listed nodes to a position that one of those nodes has reported.
-//
-// A node that reports to stream can have lost its sender. So a name stays shared until its node has received WAL that was written after the surplus had ended.
-func (q Quorum) discountUnlistedSenders(nodes listedNodes) {
-	for index, standby := range q.Standbys {
-		listedCount := nodes.streamingCounts[standby.Name]
-		stored, _ := nodes.sharedNames.Load(standby.Name)
-		surplusEnd, isShared := stored.(LSN)
-		switch {
-		case listedCount > 0 && listedCount < len(standby.SenderLSNs):
-			nodes.sharedNames.Store(standby.Name, LSN(0))
-		case !isShared:
-			continue
-		case surplusEnd == 0 || listedCount == 0:
-			nodes.sharedNames.Store(standby.Name, q.FlushLSN)
-		case nodes.receivedLSNs[standby.Name] > surplusEnd:
-			nodes.sharedNames.CompareAndDelete(standby.Name, surplusEnd)
-		}
-		q.Standbys[index].FlushLSN = min(standby.FlushLSN, nodes.receivedLSNs[standby.Name])
-	}
-	slices.SortStableFunc(q.Standbys, func(left, right Standby) int { return cmp.Compare(right.FlushLSN, left.FlushLSN) })
+// senderObservation is the result of steps 1 and 2 for one application_name.
+type senderObservation struct {
+	senderIDs    []string
+	receivers    map[receiver]LSN
+	flushLSN     LSN
+	isIdentified bool
 }
 
-// markUncountedStandbys sets IsUncounted for each standby that may be outside the cluster.
+// senderObservations has the last observation of each application_name.
+type senderObservations struct {
+	mutex  sync.Mutex
+	byName map[string]senderObservation
+}
+
+// identifySenders reports whether every sender of standby belongs to a listed node. earlier preceded the query
+// that returned standby and flushLSN, and later followed it.
+func (o *senderObservations) identifySenders(standby Standby, flushLSN LSN, earlier, later listedNodes) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	observed := o.byName[standby.Name]
+	hasSameSenders := slices.Equal(observed.senderIDs, standby.SenderIDs)
+	if hasSameSenders && observed.isIdentified {
+		return true
+	}
+	remainingCount, advancedCount := 0, 0
+	for current, receivedLSN := range later.receivedLSNs[standby.Name] {
+		if _, isObserved := observed.receivers[current]; isObserved {
+			remainingCount++
+			if receivedLSN > observed.flushLSN {
+				advancedCount++
+			}
+		}
+	}
+	if hasSameSenders && remainingCount >= len(standby.SenderIDs) {
+		observed.isIdentified = advancedCount >= len(standby.SenderIDs)
+	} else {
+		observed = senderObservation{senderIDs: standby.SenderIDs, receivers: earlier.receivedLSNs[standby.Name], flushLSN: flushLSN}
+	}
+	if o.byName == nil {
+		o.byName = map[string]senderObservation{}
+	}
+	o.byName[standby.Name] = observed
+	return observed.isIdentified
+}
+
+// WithTrustedStandbyNames counts every replica whose name is in synchronous_standby_names if the URL has fewer hosts than the cluster.
+// It is for a caller that confirms nothing.
+func WithTrustedStandbyNames() Option {
+	return func(pool *Pool) { pool.trustsStandbyNames = true }
+}
+
+// markMembers sets IsUncounted for each standby of quorum that may be outside the cluster, and lowers the FlushLSN of one whose
+// senders are not identified. earlier preceded the query that returned quorum.
 //
-// A standby is a member if it is a listed node, or if synchronousNames has it and no other replica has used that name.
-// If more nodes are listed than the cluster has, any of the latter can be the surplus, so those that have flushed the most do not count.
-func (q Quorum) markUncountedStandbys(synchronousNames []string, nodes listedNodes) {
-	surplusCount := nodes.hostCount - q.ClusterSize
-	for index, standby := range q.Standbys {
-		_, isShared := nodes.sharedNames.Load(standby.Name)
+// If more nodes are listed than the cluster has, any that synchronousNames lacks can be the surplus, so those that have flushed the most do not count.
+func (p *Pool) markMembers(quorum Quorum, synchronousNames []string, earlier listedNodes) {
+	later := p.getListedNodes()
+	for index, standby := range quorum.Standbys {
+		receivedLSNs := slices.Collect(maps.Values(later.receivedLSNs[standby.Name]))
 		switch {
-		case slices.Contains(synchronousNames, standby.Name) && (!isShared || nodes.streamingCounts[standby.Name] > 0):
-		case nodes.streamingCounts[standby.Name] == 0:
-			q.Standbys[index].IsUncounted = true
-		case surplusCount > 0:
-			q.Standbys[index].IsUncounted = true
+		case p.trustsStandbyNames && later.hostCount < quorum.ClusterSize && slices.Contains(synchronousNames, standby.Name):
+		case p.senders.identifySenders(standby, quorum.FlushLSN, earlier, later):
+		case len(receivedLSNs) == 0:
+			quorum.Standbys[index].IsUncounted = true
+		default:
+			quorum.Standbys[index].FlushLSN = min(standby.FlushLSN, slices.Max(receivedLSNs))
+		}
+	}
+	slices.SortStableFunc(quorum.Standbys, func(left, right Standby) int { return cmp.Compare(right.FlushLSN, left.FlushLSN) })
+	surplusCount := later.hostCount - quorum.ClusterSize
+	for index, standby := range quorum.Standbys {
+		if surplusCount > 0 && !standby.IsUncounted && !slices.Contains(synchronousNames, standby.Name) {
+			quorum.Standbys[index].IsUncounted = true
 			surplusCount--
 		}
 	}
@@ -110,6 +163,5 @@ func (q Quorum) describeUncountedStandbys() string {
 	if len(names) == 0 {
 		return ""
 	}
-	return ", not counting " + strings.Join(names, ", ") + " (a standby counts if synchronous_standby_names names it and no other replica has had its name, " +
-		"or if it answers at an address in database_url and that lists no more nodes than the cluster has)"
+	return ", not counting " + strings.Join(names, ", ") + " (a standby counts only if it answers at an address in database_url, so list every node of the cluster there, and no other)"
 }

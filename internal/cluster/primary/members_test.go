@@ -155,14 +155,71 @@ func TestOutsideReplicaWithASynchronousNameDoesNotCount(t *testing.T) {
 	waitForConfirmation(t, pool)
 }
 
-// This is expected to fail: a process that has never seen both senders takes the remaining one for the unreachable member.
+// The Pool never sees both senders at once.
 func TestNewServerDoesNotCountAReplicaWithTheNameOfAStoppedStandby(t *testing.T) {
 	t.Parallel()
+	for name, listedNodeCount := range map[string]int{"listed standby": 2, "omitted standby": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startClusterWithClone(t)
+			cluster.Standbys[0].Kill(t)
+			pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication`)
+			pool := connectToNodes(t, cluster, listedNodeCount)
+			err := confirmOnce(t.Context(), pool)
+			assert.ErrorIs(t, err, primary.ErrNoQuorum)
+			assert.ErrorContains(t, err, "not counting node2")
+			assert.ErrorContains(t, err, "database_url")
+			quorum, err := pool.CheckQuorum(t.Context())
+			assert.ErrorIs(t, err, primary.ErrNoQuorum)
+			assert.Zero(t, quorum.GetAcknowledgeableLSN())
+
+			cluster.Standbys[0].Start(t)
+			waitForConfirmation(t, connectToNodes(t, cluster, 2))
+		})
+	}
+}
+
+// After wal_sender_timeout, a stalled member has no sender, and still reports that it streams.
+func TestNewServerDoesNotCountAReplicaWithTheNameOfAStalledStandby(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithClone(t)
+	receiverID := pgtest.QueryValue[int](t, cluster.Standbys[0].Connect(t), `SELECT pid FROM pg_stat_wal_receiver`)
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(receiverID, syscall.SIGCONT) }()
+	cluster.Primary.Exec(t, `SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 AND bool_and(state = 'streaming') FROM pg_stat_replication`)
+	pool := connectToNodes(t, cluster, 2)
+	for range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		assert.Error(t, confirmOnce(ctx, pool))
+		cancel()
+	}
+	require.NoError(t, syscall.Kill(receiverID, syscall.SIGCONT))
+	waitForConfirmation(t, pool)
+}
+
+func TestIdentifiedSenderCountsWhileItsNodeRejectsProbes(t *testing.T) {
+	t.Parallel()
+	cluster, pool := startCluster(t, 1, postgres.Settings{"synchronous_standby_names": "ANY 1 (node2)"})
+	for range 2 { // The second marker follows the first list of senders.
+		waitForConfirmation(t, pool)
+	}
+	cluster.Primary.Exec(t, `ALTER ROLE pgland NOLOGIN`)
+	standby := cluster.Standbys[0].Connect(t)
+	pgtest.WaitUntilTrue(t, standby, `SELECT NOT rolcanlogin FROM pg_roles WHERE rolname = 'pgland'`)
+	pgtest.WaitUntilTrue(t, standby, `SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE application_name = 'pgland_probe'`)
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); {
+		require.NoError(t, confirmOnce(t.Context(), pool))
+	}
+}
+
+// startClusterWithClone returns a cluster of two nodes. Its second standby is outside, and streams under the name of the first.
+func startClusterWithClone(t *testing.T) *pgtest.Cluster {
+	t.Helper()
 	cluster, _ := startCluster(t, 2, postgres.Settings{"synchronous_standby_names": "ANY 1 (node2)"})
 	cluster.Primary.Exec(t, `UPDATE pgland.settings SET cluster_size = 2`)
-	cluster.Standbys[0].Kill(t)
 	require.NoError(t, cluster.Standbys[1].Instance.Follow(cluster.Primary.URL, "node2"))
 	require.NoError(t, cluster.Standbys[1].Instance.Reload())
-	waitForConfirmation(t, connectToNodes(t, cluster, 2))
-	t.Skip("expected failure: the replica outside the cluster made the majority")
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 2 FROM pg_stat_replication WHERE application_name = 'node2' AND replay_lsn IS NOT NULL`)
+	return cluster
 }

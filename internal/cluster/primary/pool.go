@@ -50,9 +50,9 @@ type Pool struct {
 	history    *history // nil without WithHistory
 	cipher     atomic.Pointer[encryption.Cipher]
 	freshness  freshness
-	// sharedNames has as keys the application_name values that have had more WAL senders than listed nodes.
-	// Each value is the LSN at which that ended, or 0.
-	sharedNames sync.Map
+	senders    senderObservations
+	// trustsStandbyNames is set by [WithTrustedStandbyNames].
+	trustsStandbyNames bool
 	// findRestoreCause is nil if the Pool may use a restored database.
 	findRestoreCause restoreCauseFinder
 

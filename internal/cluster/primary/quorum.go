@@ -38,7 +38,8 @@ const replicationColumns = `
                      least(sender.flush_lsn, sender.sent_lsn) - '0/0' AS "FlushLSN",
                      sender.replay_lsn - '0/0' AS "ReplayLSN",
                      coalesce(extract(epoch FROM sender.flush_lag) * 1e9, 0)::bigint AS "FlushLag",
-                     array_agg(least(sender.flush_lsn, sender.sent_lsn) - '0/0') OVER (PARTITION BY lower(activity.application_name)) AS "SenderLSNs"
+                     array_agg(sender.pid || ' ' || extract(epoch FROM activity.backend_start))
+                       OVER (PARTITION BY lower(activity.application_name) ORDER BY sender.pid ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS "SenderIDs"
               FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
               WHERE activity.datid IS NULL
                 AND sender.flush_lsn IS NOT NULL AND sender.replay_lsn <= pg_current_wal_flush_lsn()
@@ -54,8 +55,8 @@ type Standby struct {
 	// FlushLag is the delay of the standby's last acknowledgement. It does not
 	// grow while the standby is silent.
 	FlushLag time.Duration
-	// SenderLSNs has the flush position of each connection with this name.
-	SenderLSNs []LSN
+	// SenderIDs has the process ID and the start time of each WAL sender with this name.
+	SenderIDs []string
 	// IsUncounted means that the standby is not known to be one of the cluster's nodes, so it is no part of a majority.
 	IsUncounted bool
 }
@@ -82,13 +83,15 @@ type Quorum struct {
 
 // GetQuorum reads the state of replication without judging it.
 func (p *Pool) GetQuorum(ctx context.Context) (Quorum, error) {
-	return scanQuorum(p.QueryRow(ctx, quorumQuery), p.getListedNodes())
+	nodes := p.getListedNodes()
+	return p.scanQuorum(p.QueryRow(ctx, quorumQuery), nodes)
 }
 
 // QueueQuorum is GetQuorum as a part of batch.
 func (p *Pool) QueueQuorum(batch *pgx.Batch, quorum *Quorum) {
+	nodes := p.getListedNodes()
 	batch.Queue(quorumQuery).QueryRow(func(row pgx.Row) (err error) {
-		*quorum, err = scanQuorum(row, p.getListedNodes())
+		*quorum, err = p.scanQuorum(row, nodes)
 		return err
 	})
 }
@@ -96,8 +99,9 @@ func (p *Pool) QueueQuorum(batch *pgx.Batch, quorum *Quorum) {
 // PredictQuorum is GetQuorum for a database in which pgland is not installed.
 // Its ClusterSize includes every connected standby, as the installation's would.
 func (p *Pool) PredictQuorum(ctx context.Context) (Quorum, error) {
-	return scanQuorum(p.QueryRow(ctx, `SELECT 1 + json_array_length(standbys), replication.*
-		FROM (SELECT `+replicationColumns+`) AS replication (setting, primary_name, flush_lsn, standbys)`), p.getListedNodes())
+	nodes := p.getListedNodes()
+	return p.scanQuorum(p.QueryRow(ctx, `SELECT 1 + json_array_length(standbys), replication.*
+		FROM (SELECT `+replicationColumns+`) AS replication (setting, primary_name, flush_lsn, standbys)`), nodes)
 }
 
 // CheckQuorum reports, with one read-only query, whether the settings and the
@@ -119,7 +123,8 @@ func (q Quorum) Check() error {
 	return q.checkStandbys()
 }
 
-func scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
+// scanQuorum reads the result of a query that was sent after nodes was read.
+func (p *Pool) scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 	var quorum Quorum
 	var primaryName string
 	if err := row.Scan(&quorum.ClusterSize, &quorum.SynchronousStandbyNames, &primaryName, &quorum.FlushLSN, &quorum.Standbys); err != nil {
@@ -131,8 +136,7 @@ func scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 		return name == anyStandby || isOwnConnection(name) || (name == primaryName && isPrimaryNameUnique)
 	})
 	quorum.ClusterSize = max(quorum.ClusterSize, 1+len(names))
-	quorum.discountUnlistedSenders(nodes)
-	quorum.markUncountedStandbys(names, nodes)
+	p.markMembers(quorum, names, nodes)
 	members := quorum.listMembers()
 	switch requiredCount := quorum.ClusterSize / 2; {
 	case requiredCount == 0:
@@ -180,8 +184,8 @@ func (q Quorum) checkStandbys() error {
 	}
 	parsed := parseStandbyNames(q.SynchronousStandbyNames)
 	if namedCount := q.countNamedStandbys(parsed.names, 0); namedCount < parsed.requiredCount {
-		return fmt.Errorf("%w: synchronous_standby_names %q needs %d connected standbys and has %d",
-			ErrNoQuorum, q.SynchronousStandbyNames, parsed.requiredCount, namedCount)
+		return fmt.Errorf("%w: synchronous_standby_names %q needs %d connected standbys and has %d%s",
+			ErrNoQuorum, q.SynchronousStandbyNames, parsed.requiredCount, namedCount, q.describeUncountedStandbys())
 	}
 	return nil
 }
@@ -214,7 +218,7 @@ func (q Quorum) GetAcknowledgeableLSN() LSN {
 
 func (q Quorum) countNamedStandbys(names []string, minFlushLSN LSN) (count int) {
 	for _, standby := range q.Standbys {
-		if standby.FlushLSN >= minFlushLSN && (slices.Contains(names, standby.Name) || slices.Contains(names, anyStandby)) {
+		if standby.FlushLSN >= minFlushLSN && (slices.Contains(names, standby.Name) && !standby.IsUncounted || slices.Contains(names, anyStandby)) {
 			count++
 		}
 	}

@@ -26,7 +26,7 @@ func connectStore(t *testing.T, database *installtest.Database) *store.Store {
 func TestConfirmationsWithoutAMajorityLeaveConnectionsForReads(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	database := installtest.InstallInto(t, cluster.Primary.Database, "")
+	database := installtest.InstallIntoCluster(t, cluster, "")
 	proposals := connectStore(t, database)
 	admin := database.Connect(t)
 	cluster.Standbys[0].Pause(t)

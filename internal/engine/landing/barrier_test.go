@@ -31,7 +31,7 @@ func newBarrierFixture(t *testing.T) *barrierFixture {
 	t.Helper()
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1, postgres.Settings{"max_prepared_transactions": "2"})
-	f := startFixture(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	f := startFixture(t, installtest.InstallIntoCluster(t, cluster, schemaSQL))
 	cluster.Standbys[0].Exec(t, `SELECT pg_wal_replay_pause()`)
 	pgtest.WaitUntilTrue(t, cluster.Standbys[0].Connect(t), `SELECT pg_get_wal_replay_pause_state() = 'paused'`)
 	f.lander.SetPrefersBarrier(true)

@@ -77,7 +77,7 @@ func TestUnknownCommitsAreGap(t *testing.T) {
 func TestSnapshotSkipsOnlyVisibleCommits(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	f := startFixture(t, installtest.InstallInto(t, cluster.Primary.Database, paymentsSchema))
+	f := startFixture(t, installtest.InstallIntoCluster(t, cluster, paymentsSchema))
 	getPresent := func() seal.Since {
 		_, err := f.summaryIndex.GetPresent(t.Context(), f.session.GetConnection())
 		require.NoError(t, err)

@@ -182,6 +182,8 @@ func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
 	cluster := pgtest.NewCluster(t, 2)
 	database := installtest.InstallInto(t, cluster.Primary.Database, schemaSQL)
 	database.Exec(t, `UPDATE pgland.settings SET cluster_size = 1`)
+	database.Exec(t, `ALTER SYSTEM SET synchronous_standby_names = ''`)
+	database.Exec(t, `SELECT pg_reload_conf()`)
 	// The leader must not follow the promotions, and does not wait for standbys that stream as a branch host does.
 	for _, standby := range cluster.Standbys {
 		require.NoError(t, standby.Instance.Follow(database.ServiceURL, pgtest.QueryValue[string](t, standby.Connect(t), `SHOW cluster_name`)))
@@ -200,8 +202,6 @@ func TestCustomersCanWriteOnAStandbyThatIsPromotedDuringALanding(t *testing.T) {
 		assert.Equal(t, "102 0", promoted.queryText(`SELECT balance || ' ' || points FROM accounts WHERE id = 1`))
 	}
 	current := f.stage(f.submit(addPoint))
-	f.Exec(t, `ALTER SYSTEM SET synchronous_standby_names = ''`)
-	f.Exec(t, `SELECT pg_reload_conf()`)
 	promoteAndWrite(cluster.Standbys[0])
 	f.beforeSwap = func() { promoteAndWrite(cluster.Standbys[1]) }
 	f.requireLanded(current)

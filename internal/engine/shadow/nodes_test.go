@@ -114,7 +114,8 @@ func TestSmallTableLandsBesideOverlappingSnapshots(t *testing.T) {
 func TestUnknownOrSilentStandbyDelaysTheSwap(t *testing.T) {
 	t.Parallel()
 	f, cluster := startLeaderOfCluster(t, 2, "")
-	uninformed := startLeader(t, f.Database, f.ServiceURL)
+	listed := pgtest.Cluster{Nodes: cluster.Nodes[:2]}
+	uninformed := startLeader(t, f.Database, listed.GetRoleURL(install.ServiceRole, installtest.Password))
 	uninformed.stager.Config.SnapshotTimeout = duration.Duration(time.Second)
 	refusal, _ := uninformed.requireRefused(uninformed.newLanding(f.submit(addPoint)), model.ReasonContention)
 	assert.Contains(t, refusal.Message, "is not in pgland's connection string")

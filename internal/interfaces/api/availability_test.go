@@ -3,6 +3,8 @@ package api_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -53,7 +55,7 @@ func TestDatabaseOutageIsA503AndEndsByItself(t *testing.T) {
 func TestWithoutAMajorityNoVerdictIsReportedAndStatusSaysWhy(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	f := serveDatabase(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	f := serveDatabase(t, installtest.InstallIntoCluster(t, cluster, schemaSQL))
 	id := f.submitProposal(t, validSource).ID
 	status, err := f.client.GetStatus(t.Context())
 	require.NoError(t, err)
@@ -83,7 +85,7 @@ func TestWithoutAMajorityNoVerdictIsReportedAndStatusSaysWhy(t *testing.T) {
 func TestWritesThatWaitForAStandbyLeaveConnectionsForReads(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	f := serveDatabase(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	f := serveDatabase(t, installtest.InstallIntoCluster(t, cluster, schemaSQL))
 	admin := f.Connect(t)
 	cluster.Standbys[0].Pause(t)
 	const submissionCount = 40 // More than the pool has connections.
@@ -116,9 +118,15 @@ func TestWritesThatWaitForAStandbyLeaveConnectionsForReads(t *testing.T) {
 func TestFormerPrimaryAnswersNothingButItsStatus(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	f := serveDatabase(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	f := serveDatabase(t, installtest.InstallIntoCluster(t, cluster, schemaSQL))
 	id := f.submitProposal(t, validSource).ID
-	// The server does not know the standby's address, so it cannot see the promotion.
+	// The server can no longer log in to the standby, so it cannot see the promotion.
+	rulesPath := filepath.Join(cluster.Standbys[0].Instance.DataDirectory, "pg_hba.conf")
+	rules, err := os.ReadFile(rulesPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(rulesPath, append([]byte("host all pgland all reject\n"), rules...), 0o600))
+	require.NoError(t, cluster.Standbys[0].Instance.Reload())
+	pgtest.WaitUntilTrue(t, cluster.Standbys[0].Connect(t), `SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE usename = 'pgland'`)
 	cluster.Standbys[0].Exec(t, `SELECT pg_promote()`)
 	for _, path := range []string{"/v1/proposals/" + id, "/v1/proposals/aaaaaaaaaaaa", "/v1/proposals", "/v1/identity"} {
 		status, body := f.sendRequest(t, http.MethodGet, path, f.token)

@@ -55,7 +55,7 @@ func TestLandingRequestDoesNotWaitForARehearsal(t *testing.T) {
 func TestUnconfirmedPrimaryNeitherAcceptsNorDeniesALanding(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1)
-	submitting := serveDatabase(t, installtest.InstallInto(t, cluster.Primary.Database, schemaSQL))
+	submitting := serveDatabase(t, installtest.InstallIntoCluster(t, cluster, schemaSQL))
 	f := serveDatabase(t, submitting.Database, func(config *api.Config) { config.DatabaseTimeout = duration.Duration(500 * time.Millisecond) })
 	id := submitting.submitProposal(t, validSource).ID
 	cluster.Standbys[0].Pause(t)

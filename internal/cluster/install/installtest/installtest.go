@@ -45,6 +45,14 @@ func NewDatabase(t testing.TB, schemaSQL string) *Database {
 	return installed
 }
 
+// InstallIntoCluster is InstallInto for the primary of cluster. ServiceURL lists every node, as a majority requires.
+func InstallIntoCluster(t testing.TB, cluster *pgtest.Cluster, schemaSQL string) *Database {
+	t.Helper()
+	installed := InstallInto(t, cluster.Primary.Database, schemaSQL)
+	installed.ServiceURL = cluster.GetRoleURL(install.ServiceRole, Password)
+	return installed
+}
+
 // InstallInto is NewDatabase for an existing database, such as the one on the
 // primary of a [pgtest.Cluster].
 func InstallInto(t testing.TB, database *pgtest.Database, schemaSQL string) *Database {
