@@ -14,6 +14,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install"
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
@@ -80,7 +81,7 @@ func TestSnapshotFromBeforeTheSwapCannotBeExportedAfterIt(t *testing.T) {
 	require.NoError(t, executeCachedPlan(t, importer, pgtest.QueryValue[string](t, exporter, exportSnapshotSQL)), "a snapshot from after the swap")
 	pgtest.Execute(t, importer, `COMMIT`)
 	pgtest.Execute(t, exporter, `COMMIT`)
-	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
+	startLeader(t, f.Database, cluster.GetRoleURL(install.ServiceRole, installtest.Password)).waitForCleanup()
 	assert.Equal(t, originalDefinition, f.queryText(exportDefinitionSQL))
 }
 

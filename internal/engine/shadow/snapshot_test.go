@@ -21,6 +21,7 @@ import (
 	"github.com/pgland/pgland/internal/base/duration"
 	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/base/sqlstate"
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
@@ -300,7 +301,7 @@ func TestOlderSnapshotsOnThePrimaryAndAStandby(t *testing.T) {
 		assert.Contains(t, output, "unsupported byval length: 3")
 		require.NoError(t, errors.Join(sessions[0].Close(t.Context()), sessions[1].Close(t.Context())))
 	}
-	startLeader(t, f.Database, f.ServiceURL).waitForCleanup()
+	startLeader(t, f.Database, cluster.GetRoleURL(install.ServiceRole, installtest.Password)).waitForCleanup()
 	onStandby.waitForCleanup()
 	assert.Equal(t, f.queryText(dumpRowsSQL), onStandby.queryText(dumpRowsSQL))
 }
