@@ -5,7 +5,8 @@ package shadow
 //
 // That gives the loop's result if no iteration can observe another:
 //
-//  1. The body is straight-line code. It has no subquery, and no function or trigger in it reads a table.
+//  1. The body is straight-line code. It has no subquery, and no function or trigger in it reads a table,
+//     except that a function which is staged as its query may read one that the loop does not write.
 //  2. Each table has one write in the body. No trigger writes, and no constraint relates rows of two iterations.
 //  3. An UPDATE selects its row by key. Guards require that each iteration finds a row, and that no two share one.
 //  4. Only the defaults of inserted rows use sequences. They follow the loop's ORDER BY, and all of its updates.
@@ -78,11 +79,15 @@ func (b *doBlock) addLoop(ctx context.Context, fields blockFields) error {
 	l := &loop{doBlock: b}
 	scope := &loopScope{values: maps.Clone(b.values), typeNames: b.typeNames}
 	err := l.addLoopQuery(ctx, scope, fields)
+	earlierCallCount := len(l.inlinedFunctionOIDs)
 	if err == nil {
 		err = l.addBody(ctx, scope, fields.Body)
 	}
 	for index := 0; err == nil && index < len(l.inserts); index++ {
 		err = l.addInsertOfIterations(ctx, l.inserts[index])
+	}
+	if err == nil {
+		err = l.checkInlinedFunctions(ctx, l.inlinedFunctionOIDs[earlierCallCount:])
 	}
 	if err != nil {
 		return err
@@ -346,6 +351,29 @@ func (l *loop) assignColumns(ctx context.Context, scope *loopScope, names []stri
 		return err
 	}
 	return l.addDataStatement(ctx, with+` INSERT INTO `+l.iterations.QualifiedName+` `+query)
+}
+
+// checkInlinedFunctions enforces rule 1 for the functions with the given OIDs. Any relation with the name of one that they read counts.
+func (l *loop) checkInlinedFunctions(ctx context.Context, oids []uint32) error {
+	var names []string
+	for _, oid := range oids {
+		readNames, err := l.routines.ListReadTableNames(ctx, oid)
+		if err != nil {
+			return err
+		}
+		names = addDistinct(names, readNames...)
+	}
+	var writtenOIDs []uint32
+	for _, written := range l.writtenTables {
+		writtenOIDs = append(writtenOIDs, written.OID)
+	}
+	var name string
+	err := l.connection.QueryRow(ctx, `SELECT coalesce(min(relname::text), '') FROM pg_catalog.pg_class
+		WHERE relname = ANY ($1::text[]::name[]) AND (relkind = 'v' OR coalesce(pg_catalog.pg_partition_root(oid), oid) = ANY ($2::oid[]))`, names, writtenOIDs).Scan(&name)
+	if err == nil && name != "" {
+		return newLoopRestriction("calls a function that reads %s, which is a view or a table that the loop writes", name)
+	}
+	return err
 }
 
 // checkIndependence enforces rules 1, 2 and 4 for what the statements of the body set off.

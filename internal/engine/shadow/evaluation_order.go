@@ -27,6 +27,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		local := p.locals[relation.OID]
 		isOrdered := local != nil && (local.isSorted || local.hasWindowOrder)
 		readsOrderedTable = readsOrderedTable || isOrdered
+		analyzed.hasIntendedOrder = analyzed.hasIntendedOrder || (isOrdered && local.hasIntendedOrder)
 		if isOrdered || relation.Definition != "" {
 			inspector.orderedNames = append(inspector.orderedNames, relation.BoundName)
 		}
@@ -44,6 +45,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 			p.reorderedSteps = addDistinct(p.reorderedSteps, p.step)
 		}
 		analyzed.hasSortedInput = analyzed.hasSortedInput || hasSortedInput(node)
+		analyzed.hasIntendedOrder = analyzed.hasIntendedOrder || hasIntendedOrder(node)
 		syntax.Walk(node, func(part any) bool {
 			switch part := part.(type) {
 			case *pg.WindowDef:
@@ -73,6 +75,36 @@ func hasSortedInput(statement *pg.Node) (isFound bool) {
 		return !isLink || link.SubLinkType == pg.SubLinkType_ANY_SUBLINK
 	})
 	return isFound
+}
+
+func hasIntendedOrder(statement *pg.Node) (isFound bool) {
+	syntax.Walk(statement, func(node any) bool {
+		query, _ := node.(*pg.SelectStmt)
+		hasDistinctOn := len(query.GetDistinctClause()) > 0 && query.DistinctClause[0].GetNode() != nil
+		isFound = isFound || (len(query.GetSortClause()) > 0 && !hasDistinctOn)
+		_, isLink := node.(*pg.SubLink)
+		return !isLink
+	})
+	return isFound
+}
+
+// checkSortedModification follows the steps of an UPDATE, a DELETE or a MERGE. generations and actions are those of the statement and its triggers.
+func (p *planner) checkSortedModification(ctx context.Context, analyzed *analyzedSQL, generations []generation, actions []triggerAction) error {
+	isSorted := analyzed.hasSortedInput || p.readsSortedRows(analyzed)
+	isOrderDependent := slices.ContainsFunc(generations, func(generated generation) bool {
+		return !generated.isModificationTime && (analyzed.hasIntendedOrder || (isSorted && generated.isInUpdatedRow))
+	})
+	for index := 0; analyzed.hasIntendedOrder && index < len(actions); index++ {
+		isObserved, err := p.hasObservedColumns(ctx, actions[index])
+		if err != nil {
+			return err
+		}
+		isOrderDependent = isOrderDependent || isObserved || !actions[index].IsAdditive
+	}
+	if isOrderDependent {
+		return unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings, or write other rows, in the order of ORDER BY")
+	}
+	return nil
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

@@ -137,6 +137,7 @@ func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *
 	const remedy = "Remove ORDER BY if the order does not matter."
 	readsOrderedRows := p.readsSortedRows(analyzed)
 	target.isSorted = target.isSorted || (target.isLocal && (analyzed.IsOrdered || readsOrderedRows))
+	target.hasIntendedOrder = target.hasIntendedOrder || analyzed.hasIntendedOrder
 	target.hasWindowOrder = target.hasWindowOrder || analyzed.hasWindowOrder
 	target.isOrdered = target.isOrdered || analyzed.IsOrdered || readsOrderedRows
 	generatesValues := analyzed.traits.GeneratesValues || len(target.generatedDefaults) > 0
@@ -163,6 +164,8 @@ func (p *planner) addPlacedInsert(ctx context.Context, placed placedWrite, trait
 	if placed.mayGenerate {
 		target.generatedColumns = addDistinct(target.generatedColumns, listedColumns...)
 	}
+	hasEarlierRows := slices.ContainsFunc(target.fragments, func(earlier *fragment) bool { return earlier.firstPosition < p.getPosition() })
+	target.hasWindowOrder = target.hasWindowOrder || hasEarlierRows
 	p.addGenerations(generation{owner: placed.owner, target: target}, traits, nil)
 	rows, err := p.addInsertedRows(ctx, target, placed.owner, liveColumns)
 	if err != nil {
@@ -233,6 +236,23 @@ func (p *planner) checkSequenceOrder() error {
 			isStagedInOrder := p.precedesRepairedValues(first, second) || p.precedesRepairedValues(second, first)
 			if first.position != second.position && !isOneBatch && !isStagedInOrder && (first.oid == second.oid || first.oid == 0) {
 				return unsupported.New("Insert those rows with one statement.", "several statements draw from one sequence, and their values would interleave")
+			}
+		}
+	}
+	return nil
+}
+
+// checkClockOrder rejects a change in which a later statement could get earlier clock readings than a previous one.
+// One unit keeps that order for each key, which suffices unless rows of several keys get their order in one table from them.
+func (p *planner) checkClockOrder() error {
+	readings := slices.DeleteFunc(slices.Clone(p.generations), func(generated generation) bool { return !generated.readsClock || generated.isModificationTime })
+	for _, first := range readings {
+		for _, second := range readings {
+			sharesTable := first.target == second.target && (!first.isInUpdatedRow || !second.isInUpdatedRow)
+			isInOrder := first.owner == second.owner && (first.owner.hasOneKey() || !sharesTable)
+			isInOrder = isInOrder || p.precedesRepairedValues(sequenceUse{owner: first.owner, position: first.position}, sequenceUse{owner: second.owner, position: second.position})
+			if first.position < second.position && !isInOrder {
+				return unsupported.New("Use now(), or write those rows with one statement.", "several statements read the clock, and their readings would interleave")
 			}
 		}
 	}

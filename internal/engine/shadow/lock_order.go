@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/internal/sql/footprint"
@@ -81,6 +82,9 @@ type generation struct {
 	target *table
 	// isInUpdatedRow is true if each value is stored in the row for whose update it is generated.
 	isInUpdatedRow bool
+	readsClock     bool
+	// isModificationTime is true for a trigger that assigns only modification times, which need no order among rows.
+	isModificationTime bool
 }
 
 // addGenerations takes the traits of code that template describes, and the sequences of the defaults that it uses.
@@ -90,6 +94,7 @@ func (p *planner) addGenerations(template generation, traits routine.Traits, seq
 		sequenceOIDs = append(slices.Clip(sequenceOIDs), 0)
 	}
 	template.position = p.getPosition()
+	template.readsClock = traits.ReadsClock
 	for _, template.sequenceOID = range sequenceOIDs {
 		p.generations = append(p.generations, template)
 	}
@@ -100,7 +105,8 @@ func (p *planner) addTriggerGenerations(rows piece, trigger *routine.Trigger) {
 	owner := rows.getOwner()
 	p.addSequenceUses(owner, trigger.Traits, nil)
 	if trigger.IsBefore {
-		p.addGenerations(generation{owner: owner, target: rows.table, isInUpdatedRow: rows.fragment == nil}, trigger.Traits, nil)
+		isModificationTime := !trigger.UsesSequences && !slices.ContainsFunc(trigger.AssignedColumns, func(name string) bool { return !overwrite.IsModificationTime(name) })
+		p.addGenerations(generation{owner: owner, target: rows.table, isInUpdatedRow: rows.fragment == nil, isModificationTime: isModificationTime}, trigger.Traits, nil)
 	}
 	for _, insert := range trigger.Inserts {
 		p.addGenerations(generation{owner: owner, target: p.findTable(insert.Target.OID)}, trigger.Traits, nil)

@@ -30,6 +30,8 @@ type analyzedSQL struct {
 	hasWindowOrder bool
 	// hasSortedInput is true if a query that supplies its rows has ORDER BY.
 	hasSortedInput bool
+	// hasIntendedOrder is true if that ORDER BY, or one of a temporary table that it reads, is outside IN and does not serve DISTINCT ON.
+	hasIntendedOrder bool
 }
 
 // placement is the evaluation of a division in one unit.
@@ -89,6 +91,7 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 	}
 	analyzed := &analyzedSQL{boundSQL: analysis.SQL}
 	p.boundOIDs = addDistinct(p.boundOIDs, analysis.InlinedFunctionOIDs...)
+	p.inlinedFunctionOIDs = append(p.inlinedFunctionOIDs, analysis.InlinedFunctionOIDs...)
 	texts := []string{analysis.SQL}
 	for _, relation := range analysis.Relations {
 		if relation.Kind != relational.InputTemporary {

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,8 @@ type planner struct {
 	triggerActions []triggerAction
 	// functionTableOIDs are the tables that functions and triggers of the current statement read.
 	functionTableOIDs []uint32
+	// inlinedFunctionOIDs has the function of each call that was replaced by a subquery. No Traits have its tables.
+	inlinedFunctionOIDs []uint32
 	// lateReadOIDs are those that PostgreSQL can read after a cascade or a trigger action of that statement.
 	lateReadOIDs []uint32
 	// isInConsequence is true while its cascades and trigger actions are added.
@@ -191,7 +194,7 @@ func (p *planner) addSteps(ctx context.Context) (*execution.Step, error) {
 		}
 	}
 	p.sortUnits()
-	return nil, p.checkSequenceOrder()
+	return nil, cmp.Or(p.checkSequenceOrder(), p.checkClockOrder())
 }
 
 // explain turns an error that declines the proposal into a refusal. step may be nil.

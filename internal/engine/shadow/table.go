@@ -50,7 +50,9 @@ type table struct {
 	// isOrdered is true if the SQL defines the order of inserted rows, and isSorted if a local table has that from ORDER BY.
 	isOrdered bool
 	isSorted  bool
-	// hasWindowOrder is true if the rows can have the order of a window, which no generated value must follow.
+	// hasIntendedOrder is analyzedSQL.hasIntendedOrder for the rows of a local table.
+	hasIntendedOrder bool
+	// hasWindowOrder is true if the rows can have the order of a window or of several statements, which no generated value must follow.
 	hasWindowOrder bool
 
 	isLocal bool

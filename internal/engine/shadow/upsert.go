@@ -41,7 +41,13 @@ func (p *planner) addUpsert(ctx context.Context, statement *pg.InsertStmt, retur
 			fmt.Sprintf(`NOT EXISTS (SELECT FROM %s %s WHERE %s)`, target.QualifiedName, syntax.QuoteIdentifier(alias), parts.formatConflict(index, alias)))
 	}
 	if clause.Action == pg.OnConflictAction_ONCONFLICT_NOTHING && len(arbiters) == 1 && !proposed.isOrdered {
-		// Of several proposed rows with one value, PostgreSQL inserts whichever comes first.
+		// Of several proposed rows with one value, PostgreSQL inserts whichever comes first. Staging keeps no order, so they must be equal.
+		err = p.addEqualDuplicatesGuard(ctx, proposed, arbiters[0])
+		if err != nil {
+			return err
+		}
+		target.hasWindowOrder = target.hasWindowOrder || proposed.hasWindowOrder
+		proposed.hasWindowOrder = false
 		source = fmt.Sprintf(`(SELECT *, pg_catalog.row_number() OVER (PARTITION BY %s, %s) OPERATOR(pg_catalog.=) 1 OR (%[2]s) IS NOT TRUE AS pgland_is_first FROM %s)`,
 			arbiters[0].formatEntries(), arbiters[0].formatHasEntry(), source)
 		conditions[0] = "pgland_is_first"
@@ -61,6 +67,21 @@ func (p *planner) addUpsert(ctx context.Context, statement *pg.InsertStmt, retur
 		writes = append(writes, update)
 	}
 	return p.addDisjointWrites(ctx, writes, statement.ReturningList, returned, parts.err)
+}
+
+// addEqualDuplicatesGuard declines two rows of proposed that have one entry in arbiter, and differ in a column that the statement sets.
+func (p *planner) addEqualDuplicatesGuard(ctx context.Context, proposed *table, arbiter indexFacts) error {
+	columns := slices.DeleteFunc(slices.Clone(proposed.listedColumns), func(name string) bool {
+		return proposed.isCanonical(name) && slices.ContainsFunc(arbiter.Entries, func(entry indexEntry) bool { return entry.Expression == name })
+	})
+	if len(columns) == 0 {
+		return nil
+	}
+	sql := fmt.Sprintf(`SELECT FROM %s WHERE %s GROUP BY %s HAVING pg_catalog.count(DISTINCT ROW(%s)::pg_catalog.text) OPERATOR(pg_catalog.>) 1`,
+		proposed.QualifiedName, arbiter.formatHasEntry(), arbiter.formatEntries(), joinColumns("", columns))
+	violation := newDeclination("it proposes two different rows with the same values of %s, and their order decides which one is inserted", arbiter.formatEntries())
+	violation.Hint = "Choose one with SELECT DISTINCT ON and ORDER BY."
+	return p.addGuard(ctx, guard{sql, violation})
 }
 
 // addDisjointWrites adds statements of which no two write the same row, unless err is set.
@@ -197,6 +218,12 @@ func (p *planner) addMerge(ctx context.Context, statement *pg.MergeStmt, returne
 	if len(writes) > 1 && syntax.Contains(statement, hasArbitraryLimit) {
 		return unsupported.New("Add ORDER BY.", "the source of its MERGE has LIMIT or OFFSET without ORDER BY")
 	}
+	if parts.err == nil && len(writes) == insertCount+2 {
+		err = p.checkColumnTriggers(ctx, target, writes[insertCount:])
+		if err != nil {
+			return err
+		}
+	}
 	earlierGenerationCount := len(p.generations)
 	err = p.addDisjointWrites(ctx, writes, statement.ReturningList, returned, parts.err)
 	if err == nil && insertCount > 1 && len(p.generations) > earlierGenerationCount {
@@ -204,6 +231,31 @@ func (p *planner) addMerge(ctx context.Context, statement *pg.MergeStmt, returne
 			"its MERGE has several INSERT actions, and generates identifiers or clock readings in the order of its source")
 	}
 	return err
+}
+
+// checkColumnTriggers takes the statements into which a MERGE is divided. An UPDATE OF trigger fires for each of its updates if any action sets the column.
+func (p *planner) checkColumnTriggers(ctx context.Context, target *table, merges []*pg.Node) error {
+	var triggerNames [][]string
+	for _, merge := range merges {
+		columns := describeModification(merge, target).columns
+		if target.isLocal || len(columns) == 0 {
+			return nil
+		}
+		triggers, err := p.inspectTriggers(ctx, target, p.program.Catalog.ListLeaves(target.OID), routine.Writes{Updates: true, AssignedColumns: columns})
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, trigger := range triggers {
+			names = append(names, trigger.Name)
+		}
+		triggerNames = append(triggerNames, names)
+	}
+	if !slices.Equal(triggerNames[0], triggerNames[1]) {
+		return unsupported.New("Write the actions for WHEN NOT MATCHED BY SOURCE as a separate statement.",
+			"only some actions of its MERGE set the columns of an UPDATE OF trigger on %s, which fires for all", target.QualifiedName)
+	}
+	return nil
 }
 
 func hasArbitraryLimit(node any) bool {

@@ -84,12 +84,21 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 		return unsupported.New("Number the rows with row_number(), or remove ORDER BY if the order does not matter.",
 			"it updates rows with identifiers or clock readings that can be in the order of ORDER BY")
 	}
+	if added.returned != nil && analyzed.hasIntendedOrder {
+		added.returned.isSorted = true
+		added.returned.hasIntendedOrder = true
+	}
+	earlierGenerationCount := len(p.generations)
+	earlierActionCount := len(p.triggerActions)
 	placements, err := p.place(ctx, analyzed)
 	for index := 0; err == nil && index < len(placements); index++ {
 		placed := placedWrite{placement: placements[index], write: added, target: target, isOnlyPlacement: len(placements) == 1}
 		err = p.addModification(ctx, placed, analyzed, description)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return p.checkSortedModification(ctx, analyzed, p.generations[earlierGenerationCount:], p.triggerActions[earlierActionCount:])
 }
 
 func (p *planner) analyzeNode(ctx context.Context, node *pg.Node) (*analyzedSQL, error) {

@@ -310,6 +310,16 @@ func (i *Inspector) inspectFunction(ctx context.Context, called *function, hasUn
 	return walker.found, nil
 }
 
+// ListReadTableNames returns Traits.TableNames for the function with the given OID.
+func (i *Inspector) ListReadTableNames(ctx context.Context, oid uint32) ([]string, error) {
+	candidates, err := i.listCandidates(ctx, newOIDReference(oid))
+	if err != nil || len(candidates) == 0 {
+		return nil, err
+	}
+	traits, err := i.inspectFunction(ctx, candidates[0], false)
+	return traits.TableNames, err
+}
+
 // InspectFunction requires that the function with the given OID reads no table, whichever session calls it.
 func (i *Inspector) InspectFunction(ctx context.Context, oid uint32) error {
 	candidates, err := i.listCandidates(ctx, newOIDReference(oid))

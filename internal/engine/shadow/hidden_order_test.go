@@ -1,0 +1,126 @@
+package shadow_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// requireRestrictions takes a part of each change's restriction, or "" if the change can be staged.
+func (f *fixture) requireRestrictions(expectedRestrictions map[string]string) {
+	for change, expected := range expectedRestrictions {
+		restriction := f.rehearse(change).Evidence.Shadow.Restriction
+		if expected == "" {
+			assert.Nil(f.t, restriction, change)
+		} else if assert.NotNil(f.t, restriction, change) {
+			assert.Contains(f.t, restriction.Message, expected, change)
+		}
+	}
+}
+
+func TestLoopWhoseStableFunctionReadsItsWritesIsDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `
+		CREATE TABLE entries (id bigserial PRIMARY KEY, item_id int, amount bigint); CREATE VIEW all_entries AS TABLE entries;
+		CREATE TABLE rates (id int PRIMARY KEY, rate bigint); INSERT INTO rates SELECT id, 2 FROM items;
+		CREATE FUNCTION get_sum(item int) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT coalesce(sum(amount), 0) FROM entries WHERE item_id = item';
+		CREATE FUNCTION get_view_sum(item int) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT coalesce(sum(amount), 0) FROM all_entries WHERE item_id = item';
+		CREATE FUNCTION get_rate(item int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT rate FROM rates WHERE id = item';
+		CREATE FUNCTION add_entry(item int, value numeric) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO entries (item_id, amount) VALUES (item, value); END';`})
+	formatLoop := func(body string) string {
+		return `DO $$DECLARE item record; BEGIN FOR item IN SELECT id FROM items LOOP ` + body + `; END LOOP; END$$`
+	}
+	const restriction = "a function that reads"
+	f.requireRestrictions(map[string]string{
+		formatLoop(`INSERT INTO entries (item_id, amount) VALUES (item.id, get_sum(item.id) + 1)`):  restriction,
+		formatLoop(`PERFORM add_entry(item.id, 1); IF get_sum(item.id) < 0 THEN RAISE 'x'; END IF`): restriction,
+		formatLoop(`PERFORM add_entry(item.id, get_sum(item.id))`):                                  restriction,
+		formatLoop(`PERFORM add_entry(item.id, get_view_sum(item.id))`):                             "reads",
+		formatLoop(`PERFORM add_entry(item.id, get_rate(item.id))`):                                 "",
+	})
+}
+
+func TestClockReadingsOfSeveralStatementsAreDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `
+		CREATE TABLE fees (id int PRIMARY KEY, updated_at timestamptz); INSERT INTO fees SELECT id FROM items;
+		CREATE FUNCTION stamp_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := clock_timestamp(); RETURN NEW; END';
+		CREATE TRIGGER stamp_row BEFORE UPDATE ON fees FOR EACH ROW EXECUTE FUNCTION stamp_row();
+		CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz DEFAULT clock_timestamp()); CREATE TABLE receipts (LIKE events INCLUDING ALL);`})
+	const (
+		insertSQL   = `INSERT INTO events SELECT id FROM items;`
+		restriction = "several statements read the clock"
+	)
+	f.requireRestrictions(map[string]string{
+		insertSQL + `INSERT INTO events SELECT -id FROM fees`:   restriction,
+		insertSQL + `INSERT INTO events SELECT -id FROM items`:  restriction,
+		insertSQL + `INSERT INTO receipts SELECT id FROM fees`:  restriction,
+		insertSQL + `INSERT INTO receipts SELECT id FROM items`: "",
+		insertSQL + `UPDATE fees SET updated_at = NULL`:         "",
+	})
+}
+
+func TestTriggersOfASortedUpdateAreDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: invoicesSQL + `
+		ALTER TABLE invoices ADD numbered int, ADD logged int, ADD latest int, ADD plain int; INSERT INTO invoices SELECT id FROM items;
+		CREATE TABLE totals (id int PRIMARY KEY, last_id int); INSERT INTO totals VALUES (1);
+		CREATE FUNCTION set_last() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE totals SET last_id = NEW.id WHERE id = 1; RETURN NULL; END';
+		CREATE TRIGGER numbered BEFORE UPDATE OF numbered ON invoices FOR EACH ROW EXECUTE FUNCTION assign_number();
+		CREATE TRIGGER logged AFTER UPDATE OF logged ON invoices FOR EACH ROW EXECUTE FUNCTION log_invoice();
+		CREATE TRIGGER latest AFTER UPDATE OF latest ON invoices FOR EACH ROW EXECUTE FUNCTION set_last();`})
+	const (
+		sortedSQL   = ` = 1 FROM (SELECT id FROM items ORDER BY value) sorted WHERE sorted.id = invoices.id`
+		distinctSQL = `SELECT DISTINCT ON (id) id FROM items ORDER BY id, value`
+		joinSQL     = `; UPDATE invoices SET logged = 1 FROM sorted WHERE sorted.id = invoices.id`
+		restriction = "order of"
+	)
+	f.requireRestrictions(map[string]string{
+		`UPDATE invoices SET numbered` + sortedSQL:                                                       restriction,
+		`UPDATE invoices SET logged` + sortedSQL:                                                         restriction,
+		`UPDATE invoices SET latest` + sortedSQL:                                                         restriction,
+		`UPDATE invoices SET plain` + sortedSQL:                                                          "",
+		`CREATE TEMP TABLE sorted AS SELECT id FROM items ORDER BY value` + joinSQL:                      restriction,
+		`CREATE TEMP TABLE sorted AS ` + distinctSQL + joinSQL:                                           "",
+		`UPDATE invoices SET logged = 1 FROM (` + distinctSQL + `) newest WHERE newest.id = invoices.id`: "",
+		`WITH updated AS (UPDATE invoices SET plain` + sortedSQL + ` RETURNING invoices.id) INSERT INTO invoice_log (id) SELECT id FROM updated`: restriction,
+	})
+}
+
+func TestUpsertOfDifferentRowsWithOneKeyIsDeclined(t *testing.T) {
+	t.Parallel()
+	for amount, isDeclined := range map[string]bool{"9000": true, "100": false} {
+		t.Run(amount, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE contracts (id int PRIMARY KEY, amount int);
+				CREATE TABLE limits (id int PRIMARY KEY, amount int, token uuid DEFAULT gen_random_uuid());`})
+			current := f.stage(f.submit(`CREATE TEMP TABLE candidates AS TABLE contracts; INSERT INTO candidates SELECT id, 100 FROM items;
+				INSERT INTO limits SELECT * FROM candidates ON CONFLICT DO NOTHING`))
+			f.write(`INSERT INTO contracts VALUES (7, ` + amount + `)`)
+			_, err := f.finish(current)
+			if isDeclined {
+				require.ErrorContains(t, err, "two different rows")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestOrderOfTheStatementsThatFillATemporaryTableIsNotUsed(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL})
+	const fillSQL = `CREATE TEMP TABLE chosen AS SELECT id, value FROM items WHERE id < 9; INSERT INTO chosen SELECT id, value FROM items WHERE id >= 9;`
+	f.requireRestrictions(map[string]string{
+		fillSQL + `UPDATE items SET note = '' WHERE id IN (SELECT DISTINCT ON (value) id FROM chosen)`: "order of",
+		fillSQL + `UPDATE items SET note = '' WHERE id IN (SELECT id FROM chosen)`:                     "",
+	})
+}
+
+func TestMergeWhoseActionsFireDifferentColumnTriggersIsDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: invoicesSQL + `
+		ALTER TABLE invoices ADD price int, ADD is_active bool; INSERT INTO invoices SELECT id FROM items;
+		CREATE TRIGGER logged AFTER UPDATE OF price ON invoices FOR EACH ROW EXECUTE FUNCTION log_invoice();`})
+	const mergeSQL = `MERGE INTO invoices USING items ON items.id = invoices.id WHEN MATCHED THEN UPDATE SET `
+	f.requireRestrictions(map[string]string{
+		mergeSQL + `price = value WHEN NOT MATCHED BY SOURCE THEN UPDATE SET is_active = false`:    "UPDATE OF",
+		mergeSQL + `is_active = true WHEN NOT MATCHED BY SOURCE THEN UPDATE SET price = 0`:         "UPDATE OF",
+		mergeSQL + `is_active = true WHEN NOT MATCHED BY SOURCE THEN UPDATE SET is_active = false`: "",
+	})
+}
