@@ -130,3 +130,118 @@ func TestPausedSeriesStopsAtAKeyThatMovesIntoANewPartition(t *testing.T) {
 	h.execute(`UPDATE wallets SET id = 9001 WHERE id = 20`)
 	h.waitForSQL("SELECT true FROM pgland.verdicts WHERE proposal_id = $1 AND refusal ->> 'reason' = 'drift'", id)
 }
+
+const (
+	childSource = batchWallets + `UPDATE cards SET points = cards.points + 1 FROM wallets WHERE wallets.id = cards.wallet_id`
+	// reassignSQL gives a card of the first part to a wallet of the last one.
+	reassignSQL = `UPDATE cards SET wallet_id = 1900 WHERE id = 20`
+)
+
+// createCards creates wallets, and one card for each. constraintSQL follows the columns of cards.
+func (h *harness) createCards(constraintSQL string) {
+	h.t.Helper()
+	h.execute(`DROP TABLE IF EXISTS wallets, cards`)
+	h.createWallets()
+	h.execute(`CREATE TABLE cards (id int NOT NULL, wallet_id int, points int NOT NULL DEFAULT 0, note text` + constraintSQL + `);
+		INSERT INTO cards SELECT id, id FROM wallets; CREATE INDEX ON cards (wallet_id)`)
+}
+
+func TestSeriesStopsAtAChildRowThatChangesItsParent(t *testing.T) {
+	t.Parallel()
+	const primaryKey = ", PRIMARY KEY (id)"
+	const harmlessSQL = `UPDATE cards SET wallet_id = wallet_id + 1 WHERE id IN (20, 1900); UPDATE cards SET note = 'gift';
+		DELETE FROM cards WHERE id IN (30, 1800); INSERT INTO cards VALUES (5000, 1700)`
+	h := newHarness(t)
+	for _, test := range []struct {
+		constraintSQL  string
+		customerSQL    string
+		expectedReason model.Reason
+	}{
+		{primaryKey, reassignSQL, model.ReasonDrift},
+		{primaryKey, `UPDATE cards SET wallet_id = 2 WHERE id = 1900`, model.ReasonDrift},
+		{primaryKey, `UPDATE cards SET id = 5000, wallet_id = 1900 WHERE id = 20`, model.ReasonDrift},
+		{primaryKey, `UPDATE cards SET wallet_id = NULL WHERE id = 20; COMMIT; ` + reassignSQL, model.ReasonDrift},
+		{primaryKey, `DELETE FROM cards WHERE id = 20; COMMIT; INSERT INTO cards VALUES (20, 1900, 1)`, model.ReasonDrift},
+		{primaryKey, `TRUNCATE cards; INSERT INTO cards VALUES (20, 1900, 1)`, model.ReasonDrift},
+		{primaryKey, harmlessSQL, ""},
+		{", PRIMARY KEY (wallet_id, id)", reassignSQL, model.ReasonDrift},
+		{", PRIMARY KEY (wallet_id, id)", `UPDATE cards SET note = 'gift'; INSERT INTO cards VALUES (5000, 1700)`, ""},
+		{"", reassignSQL, model.ReasonDrift},
+		{"", `INSERT INTO cards VALUES (5000, 1700)`, ""},
+	} {
+		h.createCards(test.constraintSQL)
+		id := h.rehearseAfter("", childSource).ID
+		lock := h.lockRows("cards WHERE id = 501")
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL("SELECT true FROM cards WHERE id = 20 AND points = 1")
+		_, err = lock.Exec(h.ctx, test.customerSQL)
+		require.NoError(t, err)
+		require.NoError(t, lock.Commit(h.ctx))
+		t.Log(test.constraintSQL, test.customerSQL)
+		h.landWithReason(id, test.expectedReason)
+		require.Zero(t, h.queryInteger("SELECT count(*) FROM cards WHERE points > 1 OR points = 0 AND $1", test.expectedReason == ""))
+	}
+}
+
+func TestSeriesStopsAtAChildRowThatChangesItsParentWithoutALeader(t *testing.T) {
+	t.Parallel()
+	const primaryKey = ", PRIMARY KEY (id)"
+	const exchangeSQL = `UPDATE cards SET wallet_id = 1920 - wallet_id WHERE id IN (20, 1900)`
+	h := newHarness(t)
+	for _, test := range []struct {
+		constraintSQL  string
+		customerSQL    string
+		expectedReason model.Reason
+	}{
+		{primaryKey, exchangeSQL, model.ReasonDrift},
+		{primaryKey, `UPDATE cards SET wallet_id = 2 WHERE id = 1900`, model.ReasonDrift},
+		{primaryKey, `UPDATE cards SET wallet_id = wallet_id + 1 WHERE id IN (20, 1900); UPDATE cards SET note = 'gift';
+			DELETE FROM cards WHERE id IN (30, 1800); INSERT INTO cards VALUES (5000, 1700)`, ""},
+		{", PRIMARY KEY (wallet_id, id)", exchangeSQL, model.ReasonDrift},
+		{", PRIMARY KEY (wallet_id, id)", `UPDATE cards SET note = 'gift'; DELETE FROM cards WHERE id = 20`, ""},
+		{"", exchangeSQL, model.ReasonDrift},
+		{"", `UPDATE cards SET note = 'gift' WHERE id = 20`, ""},
+	} {
+		h.createCards(test.constraintSQL)
+		id := h.rehearseAfter("", childSource).ID
+		h.restartServer("landing_after_commit=kill")
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForFailpoint()
+		h.execute(test.customerSQL)
+		h.startServer(h.Servers[0])
+		t.Log(test.constraintSQL, test.customerSQL)
+		h.landWithReason(id, test.expectedReason)
+		require.Zero(t, h.queryInteger("SELECT count(*) FROM cards WHERE points > 1 OR points = 0 AND $1", test.expectedReason == ""))
+	}
+}
+
+// The first server sees two deleted wallets and a new card, and then commits the keys up to 1000.
+func TestSeriesRemembersTheChangesThatAnEarlierLeaderSaw(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	for customerSQL, expectedReason := range map[string]model.Reason{
+		`UPDATE cards SET note = 'gift'`:                    "",
+		`UPDATE cards SET wallet_id = 1900 WHERE id = 5000`: model.ReasonDrift,
+	} {
+		h.createCards(", PRIMARY KEY (id)")
+		h.execute(`DELETE FROM wallets WHERE id = 1700; DELETE FROM cards WHERE id IN (800, 1800)`)
+		id := h.rehearseAfter("", childSource).ID
+		secondPartLock := h.lockRows("cards WHERE id = 501")
+		lock := h.lockRows("cards WHERE id = 1001")
+		_, err := h.api.RequestLanding(h.ctx, id)
+		require.NoError(t, err)
+		h.waitForSQL("SELECT true FROM cards WHERE id = 20 AND points = 1")
+		h.execute(`DELETE FROM wallets WHERE id IN (800, 1800); INSERT INTO cards VALUES (5000, 700)`)
+		require.NoError(t, secondPartLock.Rollback(h.ctx))
+		h.waitForSQL("SELECT true FROM cards WHERE id = 1000 AND points = 1")
+		require.NoError(t, h.Servers[0].Kill(h.ctx))
+		require.NoError(t, lock.Rollback(h.ctx))
+		h.execute(customerSQL)
+		h.startServer(h.Servers[0])
+		h.landWithReason(id, expectedReason)
+		require.Zero(t, h.queryInteger("SELECT count(*) FROM cards WHERE points > 1 OR points = 0 AND id <> 1700 AND $1", expectedReason == ""))
+		h.waitForSQL("SELECT NOT EXISTS (TABLE pgland.series_rows)")
+	}
+}

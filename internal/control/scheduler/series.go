@@ -33,7 +33,10 @@ type seriesJob struct {
 	parts []series.Part
 	// failingSince is the time of the first of the consecutive queries for keys that have failed, or zero.
 	failingSince time.Time
+	rowsSavedAt  time.Time
 }
+
+const rowSaveInterval = 400 * time.Millisecond
 
 // dispatchLanding works on a claimed proposal, which may be a series.
 func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
@@ -81,8 +84,14 @@ func (j *seriesJob) run(ctx context.Context) error {
 		if err == nil && !step.IsComplete && step.Landed.ID != "" {
 			err = j.verifyLandedKeys(step.Landed)
 		}
+		if err == nil && !step.IsComplete {
+			err = j.saveRowChanges(ctx)
+		}
 		isStreaming, isComplete := j.getMoveGuard(j.ProposalID).GetCoverage()
 		hasGap := isStreaming && !isComplete
+		if len(j.parts) == 0 && !isComplete {
+			step.KeyCount = 0 // The row lists precede the choice of the last key.
+		}
 		switch {
 		case err != nil:
 		case step.IsComplete:
@@ -162,7 +171,7 @@ func (j *seriesJob) bindDivision(ctx context.Context) error {
 		j.division, err = series.Bind(ctx, j.session.GetConnection(), tables, file)
 	}
 	if err == nil {
-		j.getMoveGuard(j.ProposalID).SetDivision(j.division)
+		err = j.getMoveGuard(j.ProposalID).SetDivision(ctx, j.session.GetConnection(), j.division)
 	}
 	return err
 }
@@ -200,11 +209,25 @@ func (j *seriesJob) verifyLandedKeys(landed series.Part) error {
 	return err
 }
 
+// saveRowChanges stores the delivered changes at most once in rowSaveInterval.
+func (j *seriesJob) saveRowChanges(ctx context.Context) error {
+	if time.Since(j.rowsSavedAt) < rowSaveInterval {
+		return nil
+	}
+	j.rowsSavedAt = time.Now()
+	err := j.getMoveGuard(j.ProposalID).SaveRowChanges(ctx)
+	if errors.Is(err, changefeed.ErrNotStreaming) {
+		return nil
+	}
+	return err
+}
+
 // verifyRemainingKeys lets the parts commit again after an interruption of the change feed, or returns a *model.Refusal.
 func (j *seriesJob) verifyRemainingKeys(ctx context.Context, step series.Step) error {
-	err := j.getMoveGuard(j.ProposalID).CloseGap(ctx, j.Pool, func() error {
-		return j.division.VerifyRemainingKeys(ctx, j.session.GetConnection(), j.parts)
-	})
+	err := j.bindDivision(ctx)
+	if err == nil {
+		err = j.getMoveGuard(j.ProposalID).VerifyRows(ctx, j.Pool, j.session.GetConnection(), j.division, j.parts)
+	}
 	if errors.Is(err, changefeed.ErrNotStreaming) {
 		return clock.Sleep(ctx, pollInterval)
 	}

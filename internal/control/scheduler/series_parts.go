@@ -153,7 +153,7 @@ const keyVerificationPollInterval = 20 * time.Millisecond
 
 // getMoveGuard returns the guard of a series, which closeMoveGuards closes.
 func (s *Scheduler) getMoveGuard(seriesID string) *series.MoveGuard {
-	created := series.NewMoveGuard(s.index)
+	created := series.NewMoveGuard(s.index, s.Store.GetSeriesRows(seriesID))
 	entry, existed := s.moveGuards.LoadOrStore(seriesID, created)
 	if existed {
 		created.Close()
@@ -162,7 +162,7 @@ func (s *Scheduler) getMoveGuard(seriesID string) *series.MoveGuard {
 	return guard
 }
 
-// closeMoveGuards closes the guard of each series that has a verdict.
+// closeMoveGuards closes the guard of each series that has a verdict, and deletes its row lists.
 func (s *Scheduler) closeMoveGuards(ctx context.Context) error {
 	for seriesID, entry := range s.moveGuards.Range {
 		var isOpen bool
@@ -175,7 +175,7 @@ func (s *Scheduler) closeMoveGuards(ctx context.Context) error {
 			s.moveGuards.Delete(seriesID)
 		}
 	}
-	return nil
+	return s.Store.DeleteFinishedSeriesRows(ctx)
 }
 
 // getRetryTimeout is short for a part that smaller parts can replace. The refusal of any other part stops its series.

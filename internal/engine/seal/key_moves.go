@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,13 +14,28 @@ import (
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
-// maxKeyMoves limits the memory of one [MoveWatch].
-const maxKeyMoves = 200_000
+// These limit the memory of one [MoveWatch].
+const (
+	maxKeyMoves   = 200_000
+	maxRowChanges = 1_000_000
+)
 
 // KeyMove is a commit's change of a row's key. It has the text of each column.
 type KeyMove struct {
-	Old []string
-	New []string
+	// Table is the source's Name.
+	Table string
+	Old   []string
+	New   []string
+}
+
+// RowChange is a commit's write of a row of a source with an Identity.
+type RowChange struct {
+	Table string
+	// OldIdentity is nil for an insert, and NewIdentity for a delete.
+	OldIdentity []string
+	NewIdentity []string
+	// Key is the new row's if the source has LacksOldKey. It is nil if it has a NULL or an unchanged TOAST value.
+	Key []string
 }
 
 // MoveSource selects a table and its key.
@@ -28,20 +45,34 @@ type MoveSource struct {
 	LastOID uint32
 	// CanReplaceKey, if not nil, selects the inserted keys that count as moved if their transaction deletes another key.
 	CanReplaceKey func(key []string) bool
+	// Identity, if set, names a unique key in the replica identity. Each write that adds or removes a value of it is a [RowChange].
+	Identity []string
+	// LacksOldKey is true if Identity does not include Columns. The source then has no [KeyMove], and each insert and update is a [RowChange].
+	LacksOldKey bool
 }
 
-// MoveWatch collects the changes of one table's key. It continues after an interruption
+// MoveWatch collects the changes of a key in some tables. It continues after an interruption
 // of the change feed, and omits the commits that the feed did not deliver. See [MoveWatch.CloseGap].
 type MoveWatch struct {
 	index *Index
 	// The index's mutex guards the remaining fields.
-	source MoveSource
+	tables []*tableWatch
 	// ignoredID is that of a transaction that changes no key.
-	ignoredID      uint64
-	moves          []KeyMove
-	hasUnknownRows bool
+	ignoredID uint64
+	moves     []KeyMove
+	// unknownTable is the Name of the first source with a write whose keys the watch lacks, or "".
+	unknownTable string
+	rowChanges   []RowChange
+	// lacksRowChange is true if rowChanges omits a write to a source with LacksOldKey.
+	lacksRowChange bool
 	// verifiedCoverage is the one during which CloseGap has last succeeded.
 	verifiedCoverage *coverage
+}
+
+// tableWatch is the state of a [MoveWatch] for one source.
+type tableWatch struct {
+	*MoveWatch
+	source MoveSource
 	// deletedKeys and insertedKeys are those of the transaction that the feed is delivering.
 	deletedKeys, insertedKeys [][]string
 	// deletion is the table's last change if that is a delete. A move to another partition continues with an insert.
@@ -61,12 +92,18 @@ func (x *Index) WatchMoves() *MoveWatch {
 	return watch
 }
 
-// SetSource replaces the watched leaves and columns.
+// SetSource adds source, or replaces the one with its Name.
 func (w *MoveWatch) SetSource(source MoveSource) {
+	source.Leaves = slices.Sorted(slices.Values(source.Leaves))
 	w.index.mutex.Lock()
 	defer w.index.mutex.Unlock()
-	w.source = source
-	w.source.Leaves = slices.Sorted(slices.Values(source.Leaves))
+	for _, table := range w.tables {
+		if table.source.Name == source.Name {
+			table.source = source
+			return
+		}
+	}
+	w.tables = append(w.tables, &tableWatch{MoveWatch: w, source: source})
 }
 
 // Close ends the watch.
@@ -84,13 +121,26 @@ func (w *MoveWatch) GetCoverage() (isStreaming, isComplete bool) {
 	return isStreaming, isStreaming && w.index.coverage == w.verifiedCoverage
 }
 
-// CloseGap calls verify once every commit that w has missed is visible. querier is a session on the primary.
+// OpenGap requires another [MoveWatch.CloseGap].
+func (w *MoveWatch) OpenGap() {
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	w.verifiedCoverage = nil
+}
+
+// CloseGap discards the row changes, and calls verify once those and every commit that w has missed are visible. querier is a session on the primary.
 func (w *MoveWatch) CloseGap(ctx context.Context, querier catalog.Querier, verify func() error) error {
 	x := w.index
 	x.mutex.Lock()
 	current := x.coverage
+	w.verifiedCoverage = nil
+	w.rowChanges = nil
+	w.lacksRowChange = false
 	x.mutex.Unlock()
-	_, err := x.GetPresent(ctx, querier)
+	if current == nil {
+		return changefeed.ErrNotStreaming
+	}
+	err := WaitForCommitsInProgress(ctx, querier)
 	if err == nil {
 		err = verify()
 	}
@@ -103,60 +153,146 @@ func (w *MoveWatch) CloseGap(ctx context.Context, querier catalog.Querier, verif
 	return nil
 }
 
+// TakeRowChanges removes the delivered row changes from w. isComplete is false if one of a source with LacksOldKey is missing.
+func (w *MoveWatch) TakeRowChanges() (changes []RowChange, isComplete bool) {
+	w.index.mutex.Lock()
+	defer w.index.mutex.Unlock()
+	changes = w.rowChanges
+	isComplete = !w.lacksRowChange
+	w.rowChanges = nil
+	w.lacksRowChange = false
+	return changes, isComplete
+}
+
 // TakeMoves waits for the feed, and removes the moves so far from w. The error is [changefeed.ErrNotStreaming] if w has missed a commit.
-// hasUnknownRows is true once a commit has written rows whose keys w lacks. Until the next call, w ignores the transaction with ignoredID.
-func (w *MoveWatch) TakeMoves(ctx context.Context, ignoredID uint64) (moves []KeyMove, hasUnknownRows bool, err error) {
+// unknownTable is set once a commit has written rows whose keys w lacks. Until the next call, w ignores the transaction with ignoredID.
+func (w *MoveWatch) TakeMoves(ctx context.Context, ignoredID uint64) (moves []KeyMove, unknownTable string, err error) {
 	x := w.index
 	x.mutex.Lock()
 	feed := x.feed
 	x.mutex.Unlock()
 	_, err = feed.Sync(ctx)
 	if err != nil && !errors.Is(err, changefeed.ErrNotStreaming) {
-		return nil, false, err
+		return nil, "", err
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	w.ignoredID = ignoredID // Sync has delivered the previous one.
 	if err != nil || x.coverage == nil || x.coverage != w.verifiedCoverage {
-		return nil, false, fmt.Errorf("%w: the series has not verified its keys since an interruption", changefeed.ErrNotStreaming)
+		return nil, "", fmt.Errorf("%w: the series has not verified its keys since an interruption", changefeed.ErrNotStreaming)
 	}
 	moves = w.moves
 	w.moves = nil
-	return moves, w.hasUnknownRows, nil
+	return moves, w.unknownTable, nil
 }
 
 // ListMoves is TakeMoves for the delivered commits, and leaves w unchanged.
-func (w *MoveWatch) ListMoves() (moves []KeyMove, hasUnknownRows bool) {
+func (w *MoveWatch) ListMoves() (moves []KeyMove, unknownTable string) {
 	w.index.mutex.Lock()
 	defer w.index.mutex.Unlock()
-	return slices.Clip(w.moves), w.hasUnknownRows
+	return slices.Clip(w.moves), w.unknownTable
 }
 
-// isWatched reports whether change can be of a leaf of the source.
-func (w *MoveWatch) isWatched(change *changefeed.Change) bool {
-	if _, isLeaf := slices.BinarySearch(w.source.Leaves, change.RelationOID); isLeaf {
-		return true
+// canBeNewPartition reports whether change can be of a partition that the source does not list yet.
+func (w *tableWatch) canBeNewPartition(change *changefeed.Change) bool {
+	if w.source.LastOID == 0 || change.RelationOID <= w.source.LastOID || change.Relation == nil {
+		return false
 	}
-	lacksColumn := func(name string) bool {
-		index := filter.FindColumn(change.Relation, name)
-		return index < 0 || !change.Relation.Columns[index].IsIdentity
+	if w.source.LacksOldKey {
+		return hasIdentityColumns(change.Relation, w.source.Identity)
 	}
-	return w.source.LastOID != 0 && change.RelationOID > w.source.LastOID && change.Relation != nil && !slices.ContainsFunc(w.source.Columns, lacksColumn)
+	return hasIdentityColumns(change.Relation, w.source.Columns)
+}
+
+func hasIdentityColumns(relation *changefeed.Relation, names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		index := filter.FindColumn(relation, name)
+		return index < 0 || !relation.Columns[index].IsIdentity
+	})
 }
 
 func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
-	if commit.id == w.ignoredID || !w.isWatched(change) {
+	for _, table := range w.tables {
+		_, isLeaf := slices.BinarySearch(table.source.Leaves, change.RelationOID)
+		switch {
+		case !isLeaf && !table.canBeNewPartition(change):
+		case table.source.LacksOldKey && isLeaf && change.Relation != nil: // A later commit can move a row that the ignored one inserts.
+			table.addRowWithKey(change)
+		case commit.id == w.ignoredID, table.source.LacksOldKey && change.IsDeleteOnly:
+		case table.source.LacksOldKey:
+			w.lacksRowChange = true
+		default:
+			table.addMoves(commit, change)
+			table.addIdentityChange(change)
+		}
+	}
+}
+
+// readIdentities returns the zero RowChange if change has no row, or lacks a value.
+func (w *tableWatch) readIdentities(change *changefeed.Change) RowChange {
+	row := RowChange{Table: w.source.Name}
+	if change.Relation == nil {
+		return RowChange{}
+	}
+	if change.Operation != changefeed.OperationInsert {
+		row.OldIdentity = readColumns(change.Relation, w.source.Identity, change.GetOldKey(), nil)
+		if row.OldIdentity == nil {
+			return RowChange{}
+		}
+	}
+	if change.Operation != changefeed.OperationDelete {
+		row.NewIdentity = readColumns(change.Relation, w.source.Identity, change.New, row.OldIdentity)
+		if row.NewIdentity == nil {
+			return RowChange{}
+		}
+	}
+	return row
+}
+
+// addIdentityChange can omit a change. The next comparison of the table's keys then counts it as one that the feed has missed.
+func (w *tableWatch) addIdentityChange(change *changefeed.Change) {
+	if w.source.Identity == nil || change.Operation == changefeed.OperationUpdate && change.Old == nil || len(w.rowChanges) >= maxRowChanges {
 		return
 	}
+	row := w.readIdentities(change)
+	if !slices.Equal(row.OldIdentity, row.NewIdentity) {
+		w.rowChanges = append(w.rowChanges, row)
+	}
+}
+
+func (w *tableWatch) addRowWithKey(change *changefeed.Change) {
+	if change.Operation == changefeed.OperationDelete {
+		return
+	}
+	row := w.readIdentities(change)
+	isAbsent := func(name string) bool {
+		index := filter.FindColumn(change.Relation, name)
+		return index < 0 || change.New[index].Kind == changefeed.ValueAbsent
+	}
+	if row.NewIdentity == nil || slices.ContainsFunc(w.source.Columns, isAbsent) || len(w.rowChanges) >= maxRowChanges {
+		w.lacksRowChange = true
+		return
+	}
+	row.Key = w.readKey(change.Relation, change.New, nil)
+	w.rowChanges = append(w.rowChanges, row)
+}
+
+func (w *tableWatch) setUnknownRows() { w.unknownTable = cmp.Or(w.unknownTable, w.source.Name) }
+
+func (w *tableWatch) addMoves(commit transaction, change *changefeed.Change) {
 	deletion := w.deletion
 	w.deletion.key = nil
 	switch change.Operation {
 	case changefeed.OperationTruncate:
-		w.hasUnknownRows = true
+		w.setUnknownRows()
 	case changefeed.OperationKeyless:
-		w.hasUnknownRows = w.hasUnknownRows || !change.IsDeleteOnly
+		if !change.IsDeleteOnly {
+			w.setUnknownRows()
+		}
 	case changefeed.OperationUpdate:
-		if change.Old != nil {
+		if !hasIdentityColumns(change.Relation, w.source.Columns) {
+			w.setUnknownRows()
+		} else if change.Old != nil && !w.hasEqualKeys(change) {
 			oldKey := w.readKey(change.Relation, change.Old, nil)
 			w.addMove(oldKey, w.readKey(change.Relation, change.New, oldKey))
 		}
@@ -180,9 +316,25 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 	}
 }
 
-// endTransaction adds the moves that the delivered transaction can have made by a delete and an insert. It pairs each key
-// with the first of the other kind, so that some move crosses a bound if any pairing would.
+// hasEqualKeys reports whether an update with an old tuple leaves the source's columns unchanged. Those of a joined table can be NULL.
+func (w *tableWatch) hasEqualKeys(change *changefeed.Change) bool {
+	return !slices.ContainsFunc(w.source.Columns, func(name string) bool {
+		index := filter.FindColumn(change.Relation, name)
+		before := change.Old[index]
+		after := change.New[index]
+		return before.Kind == changefeed.ValueAbsent || before.Kind != after.Kind || !bytes.Equal(before.Text, after.Text)
+	})
+}
+
 func (w *MoveWatch) endTransaction() {
+	for _, table := range w.tables {
+		table.addReplacedKeys()
+	}
+}
+
+// addReplacedKeys adds the moves that the delivered transaction can have made by a delete and an insert. It pairs each key
+// with the first of the other kind, so that some move crosses a bound if any pairing would.
+func (w *tableWatch) addReplacedKeys() {
 	deletedKeys, insertedKeys := w.deletedKeys, w.insertedKeys
 	w.deletedKeys, w.insertedKeys = nil, nil
 	if len(deletedKeys) == 0 || len(insertedKeys) == 0 || w.source.CanReplaceKey == nil {
@@ -222,10 +374,14 @@ func (w *MoveWatch) endTransaction() {
 	}
 }
 
-// readKey takes an unchanged value from oldKey. It returns nil if tuple lacks a value.
-func (w *MoveWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tuple, oldKey []string) []string {
-	key := make([]string, len(w.source.Columns))
-	for position, name := range w.source.Columns {
+func (w *tableWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tuple, oldKey []string) []string {
+	return readColumns(relation, w.source.Columns, tuple, oldKey)
+}
+
+// readColumns takes an unchanged value from oldKey. It returns nil if tuple lacks a value.
+func readColumns(relation *changefeed.Relation, names []string, tuple changefeed.Tuple, oldKey []string) []string {
+	key := make([]string, len(names))
+	for position, name := range names {
 		index := filter.FindColumn(relation, name)
 		switch {
 		case index >= 0 && tuple[index].Kind == changefeed.ValueText:
@@ -239,11 +395,11 @@ func (w *MoveWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tupl
 	return key
 }
 
-func (w *MoveWatch) addMove(oldKey, newKey []string) {
+func (w *tableWatch) addMove(oldKey, newKey []string) {
 	switch {
 	case oldKey == nil || newKey == nil || len(w.moves) >= maxKeyMoves:
-		w.hasUnknownRows = true
+		w.setUnknownRows()
 	case !slices.Equal(oldKey, newKey):
-		w.moves = append(w.moves, KeyMove{Old: oldKey, New: newKey})
+		w.moves = append(w.moves, KeyMove{Table: w.source.Name, Old: oldKey, New: newKey})
 	}
 }

@@ -23,13 +23,13 @@ func TestMoveWatchIgnoresTheSummaryOfOneTransaction(t *testing.T) {
 	index.StartCoverage(changefeed.Position{})
 	watch := index.WatchMoves()
 	defer watch.Close()
-	watch.SetSource(seal.MoveSource{KeySource: seal.KeySource{Leaves: []uint32{20000}, Columns: []string{"id"}}})
+	watch.SetSource(seal.MoveSource{KeySource: seal.KeySource{Name: "items", Leaves: []uint32{20000}, Columns: []string{"id"}}})
 	_, _, err := watch.TakeMoves(t.Context(), 7)
 	require.ErrorIs(t, err, changefeed.ErrNotStreaming)
 	for _, transactionID := range []uint64{7, 8} {
 		index.BeginTransaction(changefeed.Transaction{ID: transactionID})
 		index.ApplyChange(&changefeed.Change{Operation: changefeed.OperationKeyless, RelationOID: 20000})
-		_, hasUnknownRows := watch.ListMoves()
-		require.Equal(t, transactionID == 8, hasUnknownRows)
+		_, unknownTable := watch.ListMoves()
+		require.Equal(t, transactionID == 8, unknownTable == "items")
 	}
 }

@@ -14,6 +14,8 @@
 //     writes. With 1 to 3, the landed ranges have no gap and no overlap.
 //  5. Only the forms in restrict.go are divided, and only if no part can read what another
 //     writes. [Division.Rehearse] also compares the parts with the file on a branch.
-//  6. No part commits after the change feed has delivered a change of a key across the cursor. See key_moves.go.
-//  7. After an interruption of the feed, no part commits until the remaining keys are verified. See key_digest.go.
+//  6. No part commits after the change feed has delivered a move of a row across the cursor, in the batch
+//     table or in one that the file updates or deletes from by the key. See key_moves.go.
+//  7. The stored row lists have every change that the feed delivered before the last landed part's commit. After an
+//     interruption of the feed, no part commits until the tables were compared with them. See row_lists.go.
 package series

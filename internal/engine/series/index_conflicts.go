@@ -58,8 +58,8 @@ func (c conflictIndex) formatSearch(key Key, oldImage string) string {
 		strings.Join(outputs, ", "), oldImage, c.Predicate, key.Table, strings.Join(conditions, " AND "), key.formatColumns("%s"), strings.Join(oldKey, ", "))
 }
 
-// listKeyColumns returns, by root OID, the columns that have the key in each written table for which those are known.
-func (d *Division) listKeyColumns() (map[uint32][]string, error) {
+// listTableUses returns, by root OID, the statements' uses of other tables than the batch table.
+func (d *Division) listTableUses() (map[uint32]tableUses, error) {
 	current := newRestriction(d, KeyRange{Key: d.key})
 	for index, statement := range d.file.Statements {
 		err := current.rewriteSQL(&statement.SQL, footprint.Origin{Part: footprint.PartChange, Index: index}, (*restriction).restrictCommand)
@@ -67,8 +67,17 @@ func (d *Division) listKeyColumns() (map[uint32][]string, error) {
 			return nil, err
 		}
 	}
+	return current.uses, nil
+}
+
+// listKeyColumns returns, by root OID, the columns that have the key in each written table for which those are known.
+func (d *Division) listKeyColumns() (map[uint32][]string, error) {
+	usesByOID, err := d.listTableUses()
+	if err != nil {
+		return nil, err
+	}
 	keyColumns := map[uint32][]string{d.table.RootOID: d.key.Columns}
-	for oid, uses := range current.uses {
+	for oid, uses := range usesByOID {
 		if uses.isWritten && uses.keyColumns != nil {
 			keyColumns[oid] = uses.keyColumns
 		}

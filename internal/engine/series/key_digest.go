@@ -1,7 +1,7 @@
 package series
 
-// The change feed omits the commits during an interruption. A move that makes a series change a row twice, or miss it,
-// adds a key to the range that has not landed, or removes one. So each part stores a digest of that range's keys.
+// An earlier release stored a digest of the remaining keys with each part, instead of the lists of row_lists.go.
+// It is verified once, for the interruption of the upgrade.
 
 import (
 	"context"
@@ -57,27 +57,9 @@ func (d *Division) computeKeyDigest(ctx context.Context, connection *pgx.Conn, k
 	return digest, nil
 }
 
-// setKeyDigests sets next.Digests. It reads all remaining keys unless previous, which can be nil, has digests.
-func (d *Division) setKeyDigests(ctx context.Context, connection *pgx.Conn, previous, next *KeyRange) error {
-	if next.End == nil {
-		return nil
-	}
-	ownDigest, err := d.computeKeyDigest(ctx, connection, *next)
-	if err != nil {
-		return err
-	}
-	if previous != nil && previous.Digests != nil {
-		next.Digests = &KeyDigests{AfterLower: previous.Digests.AfterUpper, AfterUpper: previous.Digests.AfterUpper ^ ownDigest}
-		return nil
-	}
-	laterDigest, err := d.computeKeyDigest(ctx, connection, KeyRange{Key: next.Key, Lower: next.Upper, Upper: next.End})
-	next.Digests = &KeyDigests{AfterLower: laterDigest ^ ownDigest, AfterUpper: laterDigest}
-	return err
-}
-
-// VerifyRemainingKeys returns a *model.Refusal if a key that has not landed was added or removed since the series began.
+// verifyKeyDigest returns a *model.Refusal if a key that has not landed was added or removed since the series began.
 // parts is the argument of [FindNextStep].
-func (d *Division) VerifyRemainingKeys(ctx context.Context, connection *pgx.Conn, parts []Part) error {
+func (d *Division) verifyKeyDigest(ctx context.Context, connection *pgx.Conn, parts []Part) error {
 	var remaining KeyRange
 	var expected *int64
 	for _, part := range parts {
@@ -102,14 +84,5 @@ func (d *Division) VerifyRemainingKeys(ctx context.Context, connection *pgx.Conn
 	if err != nil || actual == *expected {
 		return convertQueryError(err, d.key)
 	}
-	hint := "Submit the file again."
-	if remaining.Lower != nil {
-		hint = "The landed parts stay. If the application changes no key of that table, submit the file with the condition " +
-			KeyRange{Key: remaining.Key, Lower: remaining.Lower}.Describe() + "."
-	}
-	return &model.Refusal{
-		Reason: model.ReasonDrift, Table: d.key.Table, Hint: hint,
-		Message: "the change feed was interrupted, and the remaining keys of " + d.key.Table +
-			" differ from those at the start of the series, so a changed key could make it change a row twice or miss it",
-	}
+	return newInterruptionRefusal(remaining, "the remaining keys of "+d.key.Table+" differ from those at the start of the series")
 }

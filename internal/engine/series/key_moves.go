@@ -1,6 +1,6 @@
 package series
 
-// This file stops a series in which a change of a row's key would make it change that row twice, or miss it.
+// This file stops a series in which a change of a row's key, or of its reference to the batch table, would make it change that row twice, or miss it.
 //
 // Each part judges the moves since the previous part's judgement, after its own statements and before its commit.
 
@@ -15,7 +15,9 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/base/sliceset"
+	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/control/rowlog"
+	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/seal"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
@@ -25,21 +27,36 @@ import (
 // ErrKeyMoved means that a row has moved between the current part and a later one. Another attempt of the part is correct.
 var ErrKeyMoved = errors.New("a row's key has moved between this part's range and a later one")
 
-// MoveGuard has the key changes in the batch table of one series. It is safe for concurrent use.
+// errScanNeeded means that the feed has not delivered the rows of a write, and that [MoveGuard.VerifyRows] has yet to read their table.
+var errScanNeeded = fmt.Errorf("%w: the series has not verified its rows since a large write", changefeed.ErrNotStreaming)
+
+// MoveGuard has the key changes in the tables that one series updates or deletes from. It is safe for concurrent use.
 type MoveGuard struct {
 	watch *seal.MoveWatch
-	mutex sync.Mutex
-	order keyOrder
-	// showsKeys is true if the role can read every key.
-	showsKeys bool
-	// harmfulMove is the first that stops the series, or nil.
-	harmfulMove *seal.KeyMove
+	log   RowLog
 	// end is [KeyRange.End], or nil before the first range is known.
 	end atomic.Pointer[[]string]
+	// needsScan is true while the parent maps lack a write.
+	needsScan atomic.Bool
+	// verificationMutex is held during VerifyRows, and precedes mutex.
+	verificationMutex sync.Mutex
+
+	mutex sync.Mutex
+	order keyOrder
+	// shownColumns has the key's columns in each table of which the role can read every key.
+	shownColumns map[string][]string
+	// lists is nil during VerifyRows, and until it has succeeded.
+	lists *rowLists
+	// parentMoves are those that lists has found, and that no part has judged.
+	parentMoves []seal.KeyMove
+	// harmfulMove is the first that stops the series, or nil.
+	harmfulMove *seal.KeyMove
 }
 
 // NewMoveGuard returns a guard that observes nothing before [MoveGuard.SetDivision]. The caller must close it.
-func NewMoveGuard(index *seal.Index) *MoveGuard { return &MoveGuard{watch: index.WatchMoves()} }
+func NewMoveGuard(index *seal.Index, log RowLog) *MoveGuard {
+	return &MoveGuard{watch: index.WatchMoves(), log: log, shownColumns: map[string][]string{}}
+}
 
 // Close ends the observation.
 func (g *MoveGuard) Close() { g.watch.Close() }
@@ -53,49 +70,78 @@ func canObserveKey(tables *catalog.Catalog, table *catalog.Table) bool {
 	return !slices.ContainsFunc(table.Key, isGenerated) && !slices.ContainsFunc(tables.ListLeaves(table.OID), lacksKey)
 }
 
-// SetDivision observes the leaves of division's table.
-func (g *MoveGuard) SetDivision(division *Division) {
-	source := seal.MoveSource{KeySource: seal.KeySource{Name: division.key.Table, Columns: division.key.Columns}}
-	if division.table.Kind == catalog.KindPartitioned {
-		source.LastOID = division.tables.Tables[len(division.tables.Tables)-1].OID
-	}
-	for _, leaf := range division.tables.ListLeaves(division.table.OID) {
-		source.Leaves = append(source.Leaves, leaf.OID)
-	}
+// SetDivision observes the tables of division. querier is a session of the proposal's role. It returns
+// a *model.Refusal if the verified row lists are for other columns.
+func (g *MoveGuard) SetDivision(ctx context.Context, querier catalog.Querier, division *Division) error {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.showsKeys = !division.table.HasRowSecurity
+	var definitions []listDefinition
+	if g.lists != nil {
+		definitions = g.lists.definitions
+	}
 	if g.order == nil { // The series stops if the key's definition changes.
 		g.order = newKeyOrder(division.table)
 	}
+	g.mutex.Unlock()
+	if definitions == nil {
+		definitions = []listDefinition{division.defineBatchList()}
+	} else if err := division.verifyListDefinitions(ctx, querier, definitions); err != nil {
+		return err
+	}
+	g.setSources(division, definitions)
+	return nil
+}
+
+func (g *MoveGuard) setSources(division *Division, definitions []listDefinition) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	// A random key is not evidence of a move: each new row has an arbitrary position.
 	hasRandomKey := slices.ContainsFunc(division.key.Columns, func(name string) bool {
 		return division.table.Columns[division.table.FindColumn(name)].TypeOID == pgtype.UUIDOID
 	})
-	if order := g.order; !hasRandomKey && !slices.ContainsFunc(order, func(class filter.Class) bool { return !class.IsOrdered() }) {
-		source.CanReplaceKey = func(key []string) bool {
-			end := g.end.Load()
-			if end == nil || *end == nil {
-				return false
-			}
-			result, isKnown := order.compareKeys(key, *end)
-			return isKnown && result <= 0
+	isOrdered := !slices.ContainsFunc(g.order, func(class filter.Class) bool { return !class.IsOrdered() })
+	for _, definition := range definitions {
+		table := division.findListedTable(definition)
+		if table == nil || len(g.order) != len(definition.KeyColumns) {
+			continue
 		}
-	}
-	if len(g.order) == len(source.Columns) {
+		source := seal.MoveSource{KeySource: seal.KeySource{Name: definition.Table, Columns: definition.KeyColumns}, LacksOldKey: definition.Kind == listParents}
+		if definition.Kind == listKeys || definition.Kind == listParents {
+			source.Identity = definition.Identity
+		}
+		if table.Kind == catalog.KindPartitioned {
+			source.LastOID = division.tables.Tables[len(division.tables.Tables)-1].OID
+		}
+		for _, leaf := range division.tables.ListLeaves(table.OID) {
+			source.Leaves = append(source.Leaves, leaf.OID)
+		}
+		if isOrdered && !hasRandomKey {
+			source.CanReplaceKey = g.isUpToEnd
+		}
+		g.shownColumns[definition.Table] = nil
+		if !table.HasRowSecurity && !division.table.HasRowSecurity {
+			g.shownColumns[definition.Table] = definition.KeyColumns
+		}
 		g.watch.SetSource(source)
 	}
+}
+
+// isUpToEnd is called by the feed, after g.order was set.
+func (g *MoveGuard) isUpToEnd(key []string) bool {
+	end := g.end.Load()
+	if end == nil || *end == nil {
+		return false
+	}
+	result, isKnown := g.order.compareKeys(key, *end)
+	return isKnown && result <= 0
 }
 
 // SetEnd takes [KeyRange.End]. A row that is inserted beyond it is new, even if its transaction deletes another.
 func (g *MoveGuard) SetEnd(end []string) { g.end.Store(&end) }
 
-// GetCoverage is [seal.MoveWatch.GetCoverage]. No part can commit unless isComplete is true.
-func (g *MoveGuard) GetCoverage() (isStreaming, isComplete bool) { return g.watch.GetCoverage() }
-
-// CloseGap is [seal.MoveWatch.CloseGap].
-func (g *MoveGuard) CloseGap(ctx context.Context, querier catalog.Querier, verify func() error) error {
-	return g.watch.CloseGap(ctx, querier, verify)
+// GetCoverage is [seal.MoveWatch.GetCoverage]. No part can commit unless isComplete is true, for which [MoveGuard.VerifyRows] must succeed.
+func (g *MoveGuard) GetCoverage() (isStreaming, isComplete bool) {
+	isStreaming, isComplete = g.watch.GetCoverage()
+	return isStreaming, isComplete && !g.needsScan.Load()
 }
 
 // VerifyPart returns [ErrKeyMoved], changefeed.ErrNotStreaming or a *model.Refusal unless the part for current may commit. querier is in its transaction.
@@ -107,11 +153,24 @@ func (g *MoveGuard) VerifyPart(ctx context.Context, querier catalog.Querier, cur
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	moves, hasUnknownRows, err := g.watch.TakeMoves(ctx, transactionID)
+	if g.lists == nil {
+		return errScanNeeded
+	}
+	moves, unknownTable, err := g.watch.TakeMoves(ctx, transactionID)
 	if err != nil {
 		return err
 	}
-	return g.judgeMoves(moves, hasUnknownRows, current)
+	g.applyRowChanges()
+	moves = append(moves, g.parentMoves...)
+	g.parentMoves = nil
+	err = g.judgeMoves(moves, unknownTable, current)
+	if err != nil {
+		return err
+	}
+	if g.needsScan.Load() {
+		return errScanNeeded
+	}
+	return g.saveRowChanges(ctx)
 }
 
 // VerifyLandedRange returns a *model.Refusal if a delivered move stops the series whose last landed range is landed.
@@ -119,11 +178,62 @@ func (g *MoveGuard) VerifyPart(ctx context.Context, querier catalog.Querier, cur
 func (g *MoveGuard) VerifyLandedRange(landed KeyRange) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	moves, hasUnknownRows := g.watch.ListMoves()
-	return g.judgeMoves(moves, hasUnknownRows, KeyRange{Key: landed.Key, Lower: landed.Upper, Upper: landed.End, End: landed.End})
+	g.applyRowChanges()
+	moves, unknownTable := g.watch.ListMoves()
+	return g.judgeMoves(slices.Concat(moves, g.parentMoves), unknownTable, KeyRange{Key: landed.Key, Lower: landed.Upper, Upper: landed.End, End: landed.End})
 }
 
-func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, hasUnknownRows bool, current KeyRange) (err error) {
+// SaveRowChanges stores the delivered changes between parts. It stores none while a move has not been judged,
+// because only a part knows the cursor for certain.
+func (g *MoveGuard) SaveRowChanges(ctx context.Context) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.applyRowChanges()
+	moves, unknownTable := g.watch.ListMoves()
+	_, isComplete := g.watch.GetCoverage()
+	if g.lists == nil || !isComplete || len(moves)+len(g.parentMoves) > 0 || unknownTable != "" || g.harmfulMove != nil {
+		return nil
+	}
+	return g.saveRowChanges(ctx)
+}
+
+// applyRowChanges requires g.mutex.
+func (g *MoveGuard) applyRowChanges() {
+	if g.lists == nil {
+		return
+	}
+	changes, isComplete := g.watch.TakeRowChanges()
+	if !isComplete {
+		g.needsScan.Store(true)
+	}
+	for _, change := range changes {
+		if g.lists.isParentTable(change.Table) || !g.isAfterEnd(change) {
+			g.parentMoves = append(g.parentMoves, g.lists.applyChange(change)...)
+		}
+	}
+}
+
+// isAfterEnd reports whether change inserts a row of the batch table that no part can select.
+func (g *MoveGuard) isAfterEnd(change seal.RowChange) bool {
+	end := g.end.Load()
+	if end == nil || *end == nil || change.OldIdentity != nil || change.Table != g.lists.definitions[0].Table {
+		return false
+	}
+	result, isKnown := g.order.compareKeys(change.NewIdentity, *end)
+	return isKnown && result > 0
+}
+
+// saveRowChanges requires g.mutex.
+func (g *MoveGuard) saveRowChanges(ctx context.Context) error {
+	err := g.lists.saveChanges(ctx)
+	if errors.Is(err, store.ErrLeaseLost) {
+		g.watch.OpenGap()
+		return fmt.Errorf("%w: another server has written the row lists of the series", changefeed.ErrNotStreaming)
+	}
+	return err
+}
+
+func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, current KeyRange) (err error) {
 	for _, move := range moves {
 		source := g.locateKey(move.Old, current)
 		target := g.locateKey(move.New, current)
@@ -138,12 +248,22 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, hasUnknownRows bool, curren
 	refusal := &model.Refusal{Reason: model.ReasonDrift, Table: current.Key.Table, Hint: "The landed parts stay. Find the rows whose keys have changed before you continue."}
 	switch {
 	case g.harmfulMove != nil:
-		refusal.Message = "someone has changed the key of a row of " + current.Key.Table
-		if g.showsKeys {
-			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(current.Key.Columns, g.harmfulMove.Old), rowlog.FormatKey(current.Key.Columns, g.harmfulMove.New))
+		refusal.Table = g.harmfulMove.Table
+		refusal.Message = "someone has changed the key of a row of " + refusal.Table
+		if refusal.Table != current.Key.Table {
+			refusal.Message = fmt.Sprintf("someone has changed the reference to %s in a row of %s", current.Key.Table, refusal.Table)
 		}
-	case hasUnknownRows:
+		if columns := g.shownColumns[refusal.Table]; columns != nil {
+			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(columns, g.harmfulMove.Old), rowlog.FormatKey(columns, g.harmfulMove.New))
+		}
+	case unknownTable == current.Key.Table:
 		refusal.Message = "someone has truncated " + current.Key.Table + ", or written more of its rows than pgland can examine for changed keys"
+	case unknownTable != "":
+		refusal.Table = unknownTable
+		refusal.Message = fmt.Sprintf("someone has written rows of %s whose earlier reference to %s pgland cannot determine", unknownTable, current.Key.Table)
+		refusal.Hint = "The landed parts stay. To allow updates of that table during a series, name it in `pgland:batch`, or give it REPLICA IDENTITY FULL."
+	case g.lists != nil && g.lists.isFull():
+		refusal.Message = "customers have inserted more rows into a joined table than pgland can examine for changed references"
 	default:
 		return err
 	}

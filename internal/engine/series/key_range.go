@@ -36,7 +36,7 @@ type KeyRange struct {
 	KeyCount int64 `json:"key_count"`
 	// LandedKeys is [model.Series.LandedKeys] once this range has landed. The store reads it.
 	LandedKeys string `json:"landed_keys"`
-	// Digests is nil for an empty table, and for a part that an earlier release has stored.
+	// Digests is nil unless an earlier release has stored the part.
 	Digests *KeyDigests `json:"digests,omitempty"`
 }
 
@@ -120,9 +120,6 @@ func (d *Division) FindNextRange(ctx context.Context, connection *pgx.Conn, prev
 		next.End = previous.End
 	}
 	err := d.completeRange(ctx, connection, &next, previous == nil)
-	if err == nil {
-		err = d.setKeyDigests(ctx, connection, previous, &next)
-	}
 	if failpoint.IsEnabled("defect_series_overlap") && previous != nil && next.IsLast {
 		next.Lower = previous.Lower
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -53,6 +54,31 @@ func (d *Division) listSettingScripts() (scripts []string, err error) {
 		scripts = append(scripts, script.String())
 	}
 	return slices.Compact(scripts), nil
+}
+
+// listStatementScripts is listSettingScripts for another table, which the file updates or deletes from.
+func (d *Division) listStatementScripts() (scripts []string, err error) {
+	var script strings.Builder
+	for _, statement := range d.file.Statements {
+		parsed, err := syntax.Parse(statement.SQL)
+		switch {
+		case err != nil:
+			return nil, err
+		case parsed[0].Node.GetVariableSetStmt() != nil:
+			script.WriteString(statement.SQL + "\n;")
+		case syntax.Contains(parsed[0].Node, isUpdateOrDelete):
+			scripts = append(scripts, script.String())
+		}
+	}
+	return slices.Compact(scripts), nil
+}
+
+func isUpdateOrDelete(node any) bool {
+	switch node.(type) {
+	case *pg.UpdateStmt, *pg.DeleteStmt:
+		return true
+	}
+	return false
 }
 
 // runWithSettings calls read after script and keyFormatSQL, in a read-only savepoint that it rolls back.

@@ -20,6 +20,8 @@ type tableUses struct {
 	isWritten bool
 	// isRead is true if one is not the target of an INSERT.
 	isRead bool
+	// target is the table of the updates and deletes, or their root if they name several. It is nil without any.
+	target *catalog.Table
 	// keyColumns is nil unless all have the key in those columns.
 	keyColumns []string
 }
@@ -64,6 +66,12 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	uses.count++
 	uses.isWritten = uses.isWritten || write != nil
 	uses.isRead = uses.isRead || !isInsert
+	if write != nil && !isInsert && uses.target != table {
+		if uses.target != nil {
+			table = r.tables.GetRoot(table.OID)
+		}
+		uses.target = table
+	}
 	r.uses[table.RootOID] = uses
 	_, isUpdate := write.(*pg.UpdateStmt)
 	return uses.count == 1 && !isUpdate || !uses.isWritten || !uses.isRead || uses.keyColumns != nil

@@ -18,6 +18,7 @@ BEGIN ATOMIC
   UPDATE pgland.rehearsals SET report = report - 'encrypted', evidence = '{}' WHERE proposal_id = ANY (proposal_ids);
   UPDATE pgland.attempts SET attempt = attempt - 'encrypted' WHERE proposal_id = ANY (proposal_ids);
   DELETE FROM pgland.row_chunks WHERE proposal_id = ANY (proposal_ids);
+  DELETE FROM pgland.series_rows WHERE series_id = ANY (proposal_ids);
   DELETE FROM pgland.proposal_read_access WHERE proposal_id = ANY (proposal_ids);
 END;
 

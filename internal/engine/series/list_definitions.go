@@ -1,0 +1,257 @@
+package series
+
+// This file chooses how the rows of each table are listed, and reads them.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/model"
+)
+
+const (
+	// chunkRowCount limits the rows that one snapshot reads, and that one record has.
+	chunkRowCount = 50_000
+	// maxParentCount limits the rows of a [parentMap] at the start of the series, and again those that it gets later.
+	maxParentCount = 10_000_000
+	// valueSeparator joins the texts of a row's columns. No text of PostgreSQL has it.
+	valueSeparator = "\x00"
+	// feedFormatSQL completes keyFormatSQL to the settings under which the change feed prints values.
+	feedFormatSQL = `SET LOCAL TimeZone = UTC; SET LOCAL bytea_output = hex;`
+)
+
+// listKind says what a list has for each row. It is stored.
+type listKind string
+
+const (
+	// listKeys has the unique key of a table in which that includes the series' key.
+	listKeys listKind = "keys"
+	// listParents has the unique key of another table, and the series' key in that row.
+	listParents listKind = "parents"
+	// listVersions has a digest of the row versions for each value of the series' key. It serves a table without a usable unique key.
+	listVersions listKind = "versions"
+	// listNothing is listVersions for a role that cannot read xmin.
+	listNothing listKind = "nothing"
+)
+
+// listDefinition describes the list of the rows of one table that the role sees after Script. It is stored.
+type listDefinition struct {
+	Kind  listKind
+	Table string
+	// KeyColumns have the series' key.
+	KeyColumns []string
+	// Identity is the unique key that orders the list. Without one it is KeyColumns.
+	Identity []string
+	Script   string
+	// Signature is the [Key.Signature] of KeyColumns and Identity.
+	Signature      string
+	HasRowSecurity bool
+}
+
+func (d *Division) defineBatchList() listDefinition {
+	return listDefinition{Kind: listKeys, Table: d.key.Table, KeyColumns: d.key.Columns, Identity: d.key.Columns, Signature: d.key.Signature, HasRowSecurity: d.table.HasRowSecurity}
+}
+
+func (d *Division) findListedTable(definition listDefinition) *catalog.Table {
+	index := slices.IndexFunc(d.tables.Tables, func(table *catalog.Table) bool { return table.QualifiedName == definition.Table })
+	if index < 0 {
+		return nil
+	}
+	return d.tables.Tables[index]
+}
+
+func (l listDefinition) getSignedKey() Key {
+	return Key{Table: l.Table, Columns: slices.Concat(l.KeyColumns, l.Identity), Signature: l.Signature}
+}
+
+// defineLists returns the batch table's lists, and then those of the tables that the file updates or deletes from by the key.
+func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (definitions []listDefinition, err error) {
+	addLists := func(definition listDefinition, scripts []string) {
+		for _, definition.Script = range scripts {
+			definitions = append(definitions, definition)
+		}
+	}
+	batchScripts, err := d.listSettingScripts()
+	if err != nil {
+		return nil, err
+	}
+	addLists(d.defineBatchList(), batchScripts)
+	usesByOID, err := d.listTableUses()
+	if err != nil {
+		return nil, err
+	}
+	for _, oid := range slices.Sorted(maps.Keys(usesByOID)) {
+		uses := usesByOID[oid]
+		if uses.target == nil || uses.keyColumns == nil {
+			continue
+		}
+		scripts := []string{""}
+		if uses.target.HasRowSecurity {
+			scripts, err = d.listStatementScripts()
+			if err != nil {
+				return nil, err
+			}
+		}
+		definition, err := d.defineJoinedList(ctx, connection, uses, scripts)
+		if err != nil {
+			return nil, err
+		}
+		addLists(definition, scripts)
+	}
+	return definitions, nil
+}
+
+// hasObservableIdentity reports whether the change feed has the unique key and the new keyColumns of each write to table.
+func (d *Division) hasObservableIdentity(table *catalog.Table, keyColumns []string) bool {
+	isGenerated := func(name string) bool {
+		index := table.FindColumn(name)
+		return index < 0 || table.Columns[index].IsGenerated
+	}
+	return len(table.Key) > 0 && (table.Kind == catalog.KindPartitioned || len(table.ChildOIDs) == 0) &&
+		canObserveKey(d.tables, table) && !slices.ContainsFunc(keyColumns, isGenerated)
+}
+
+func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, uses tableUses, scripts []string) (listDefinition, error) {
+	table := uses.target
+	definition := listDefinition{Kind: listNothing, Table: table.QualifiedName, KeyColumns: uses.keyColumns, Identity: uses.keyColumns, HasRowSecurity: table.HasRowSecurity}
+	var canReadTable, canReadKeys bool
+	err := connection.QueryRow(ctx, `SELECT pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT'),
+		pg_catalog.bool_and(pg_catalog.has_column_privilege($1::pg_catalog.oid, name, 'SELECT')) FROM pg_catalog.unnest($2::pg_catalog.text[]) name`,
+		table.OID, slices.Concat(table.Key, uses.keyColumns)).Scan(&canReadTable, &canReadKeys)
+	hasIdentity := canReadKeys && d.hasObservableIdentity(table, uses.keyColumns)
+	includesKey := sliceset.ContainsAll(table.Key, uses.keyColumns)
+	for index := 0; err == nil && hasIdentity && !includesKey && index < len(scripts); index++ {
+		err = readWithScript(ctx, connection, scripts[index], func() error {
+			return connection.QueryRow(ctx, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM %s OFFSET %d)`, table.QualifiedName, maxParentCount)).Scan(&hasIdentity)
+		})
+	}
+	switch {
+	case err != nil:
+		return definition, err
+	case hasIdentity && includesKey:
+		definition.Kind = listKeys
+		definition.Identity = table.Key
+	case hasIdentity:
+		definition.Kind = listParents
+		definition.Identity = table.Key
+	case canReadTable:
+		definition.Kind = listVersions
+	}
+	definition.Signature, err = definition.getSignedKey().readSignature(ctx, connection)
+	return definition, err
+}
+
+// verifyListDefinitions returns a *model.Refusal if a listed table was altered so that its rows cannot be followed.
+func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Querier, definitions []listDefinition) error {
+	for _, definition := range definitions {
+		err := definition.getSignedKey().VerifySignature(ctx, querier)
+		if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
+			refusal.Message = definition.describeAlteration()
+		}
+		if err != nil {
+			return err
+		}
+		table := d.findListedTable(definition)
+		if definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
+			return &model.Refusal{Reason: model.ReasonUnsupported, Table: definition.Table, Message: definition.describeAlteration()}
+		}
+	}
+	return nil
+}
+
+func (l listDefinition) describeAlteration() string {
+	columns := slices.Compact(slices.Sorted(slices.Values(l.getSignedKey().Columns)))
+	return fmt.Sprintf("table %s or its key (%s) was altered during the series", l.Table, strings.Join(columns, ", "))
+}
+
+// readWithScript calls read in a short read-only transaction, after script and with the output settings of the change feed.
+func readWithScript(ctx context.Context, connection *pgx.Conn, script string, read func() error) error {
+	return pgx.BeginTxFunc(ctx, connection, keyTransactionOptions, func(pgx.Tx) error {
+		return runWithSettings(ctx, connection, script+feedFormatSQL, read)
+	})
+}
+
+// rowChunk has consecutive rows of one list. It is stored.
+type rowChunk struct {
+	// Upper is the Identity of the last row, or nil if the chunk ends the scanned range.
+	Upper []string
+	// Identities has the joined columns of Identity of each row. For listVersions, the digest follows them.
+	Identities []string
+	// Keys is nil, except for listParents. That omits the rows whose key has a NULL.
+	Keys []string
+}
+
+// formatScan returns the query for the first chunkRowCount rows of bounds, whose key is the list's Identity.
+func (l listDefinition) formatScan(bounds KeyRange) string {
+	const textFormat = `pg_catalog.format('%%s', %s)` // Unlike a cast, this calls the type's output function.
+	key := Key{Columns: l.KeyColumns}
+	outputs := bounds.Key.formatColumns(textFormat)
+	grouping := ""
+	switch l.Kind {
+	case listParents:
+		outputs += ", " + key.formatColumns(textFormat)
+	case listVersions:
+		outputs += `, pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(pg_catalog.hashtextextended(xmin::pg_catalog.text COLLATE pg_catalog."C", 0)))`
+		grouping = "GROUP BY " + key.formatColumns("scanned.%s")
+	default:
+	}
+	return fmt.Sprintf(`SELECT %s FROM %s scanned WHERE %s AND pg_catalog.num_nulls(%s) OPERATOR(pg_catalog.=) 0 %s ORDER BY %s LIMIT %d`,
+		outputs, l.Table, bounds.formatCondition(""), key.formatColumns("%s"), grouping, bounds.Key.formatColumns("scanned.%s USING <"), chunkRowCount)
+}
+
+// scanRows calls read for the present rows whose Identity is above lower and up to upper. Each bound can be nil.
+func (l listDefinition) scanRows(ctx context.Context, connection *pgx.Conn, lower, upper []string, read func(rowChunk) error) error {
+	bounds := KeyRange{Key: Key{Columns: l.Identity}, Lower: lower, Upper: upper}
+	identityCount := len(l.Identity)
+	if l.Kind == listVersions {
+		identityCount++
+	}
+	for {
+		var chunk rowChunk
+		err := readWithScript(ctx, connection, l.Script, func() error {
+			rows, _ := connection.Query(ctx, l.formatScan(bounds))
+			defer rows.Close()
+			for rows.Next() {
+				values := rows.RawValues()
+				chunk.Identities = append(chunk.Identities, string(bytes.Join(values[:identityCount], []byte(valueSeparator))))
+				if l.Kind == listParents {
+					chunk.Keys = append(chunk.Keys, string(bytes.Join(values[identityCount:], []byte(valueSeparator))))
+				}
+			}
+			return rows.Err()
+		})
+		if len(chunk.Identities) == chunkRowCount {
+			chunk.Upper = splitValues(chunk.Identities[chunkRowCount-1])[:len(l.Identity)]
+		}
+		if err == nil {
+			err = read(chunk)
+		}
+		if err != nil || chunk.Upper == nil {
+			return err
+		}
+		bounds.Lower = chunk.Upper
+	}
+}
+
+// getKey returns the series' key in an element of [rowChunk.Identities], except for listParents.
+func (l listDefinition) getKey(identity string) []string {
+	values := splitValues(identity)
+	key := make([]string, len(l.KeyColumns))
+	for index, name := range l.KeyColumns {
+		key[index] = values[slices.Index(l.Identity, name)]
+	}
+	return key
+}
+
+func joinValues(values []string) string { return strings.Join(values, valueSeparator) }
+
+func splitValues(joined string) []string { return strings.Split(joined, valueSeparator) }

@@ -1,0 +1,307 @@
+package series
+
+// This file compares the tables with the lists of row_lists.go, after the change feed has missed commits or rows.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/pgland/pgland/internal/cluster/changefeed"
+	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/internal/engine/seal"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/syntax"
+	"github.com/pgland/pgland/model"
+)
+
+// VerifyRows stores the row lists, or compares them with the tables, so that parts can commit. It returns changefeed.ErrNotStreaming
+// if it must be repeated, or a *model.Refusal. service is a session of the service role, and connection one of the proposal's role
+// outside a transaction. parts is the argument of [FindNextStep].
+func (g *MoveGuard) VerifyRows(ctx context.Context, service catalog.Querier, connection *pgx.Conn, division *Division, parts []Part) error {
+	g.verificationMutex.Lock()
+	defer g.verificationMutex.Unlock()
+	g.mutex.Lock()
+	g.applyRowChanges()
+	_, isComplete := g.watch.GetCoverage()
+	current := &verification{Division: division, guard: g, connection: connection, order: g.order, remaining: findRemainingRange(parts)}
+	if isComplete {
+		current.lists = g.lists
+	}
+	g.lists = nil
+	g.mutex.Unlock()
+
+	var err error
+	needsOnlyParents := current.lists != nil
+	if needsOnlyParents {
+		err = seal.WaitForCommitsInProgress(ctx, service)
+		if err == nil {
+			err = current.scanParents(ctx)
+		}
+	} else {
+		err = current.closeGap(ctx, service, parts)
+	}
+
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.parentMoves = append(g.parentMoves, current.moves...)
+	if err == nil || needsOnlyParents {
+		g.lists = current.lists
+	}
+	if err == nil {
+		g.needsScan.Store(false)
+	} else if g.lists == nil {
+		g.watch.OpenGap()
+	}
+	if errors.Is(err, store.ErrLeaseLost) {
+		return fmt.Errorf("%w: %w", changefeed.ErrNotStreaming, err)
+	}
+	return convertQueryError(err, division.key)
+}
+
+// findRemainingRange returns the keys that have not landed. Its Upper is nil if the series has no part, or no key.
+func findRemainingRange(parts []Part) (remaining KeyRange) {
+	for _, part := range parts {
+		if part.Verdict == model.StateLanded {
+			remaining = KeyRange{Key: part.Range.Key, Lower: part.Range.Upper, Upper: part.Range.End}
+		} else if remaining.Lower == nil {
+			remaining = KeyRange{Key: part.Range.Key, Upper: part.Range.End}
+		}
+	}
+	return remaining
+}
+
+// verification is one call of [MoveGuard.VerifyRows].
+type verification struct {
+	*Division
+	guard      *MoveGuard
+	connection *pgx.Conn
+	order      keyOrder
+	remaining  KeyRange
+	lists      *rowLists
+	moves      []seal.KeyMove
+}
+
+func (v *verification) closeGap(ctx context.Context, service catalog.Querier, parts []Part) (err error) {
+	if v.remaining.Upper != nil {
+		err = v.remaining.Key.VerifySignature(ctx, v.connection)
+	}
+	if err == nil {
+		v.lists, err = openRowLists(ctx, v.guard.log)
+	}
+	if err != nil {
+		return err
+	}
+	isStored := v.lists.definitions != nil && len(parts) > 0
+	if isStored {
+		err = v.verifyListDefinitions(ctx, v.connection, v.lists.definitions)
+	} else {
+		var definitions []listDefinition
+		definitions, err = v.defineLists(ctx, v.connection)
+		v.lists.setDefinitions(definitions)
+	}
+	if err != nil {
+		return err
+	}
+	v.guard.setSources(v.Division, v.lists.definitions)
+	return v.guard.watch.CloseGap(ctx, service, func() error {
+		if isStored {
+			return v.compareLists(ctx)
+		}
+		err := v.verifyKeyDigest(ctx, v.connection, parts)
+		if err != nil {
+			return err
+		}
+		return v.lists.storeRows(ctx, v.connection)
+	})
+}
+
+// compareLists loads the stored lists, and compares each with its table.
+func (v *verification) compareLists(ctx context.Context) error {
+	comparisons := make([]*keyComparison, len(v.lists.definitions))
+	for index, definition := range v.lists.definitions {
+		if definition.Kind == listNothing && v.remaining.Lower != nil {
+			return newInterruptionRefusal(v.remaining, "the role cannot read enough of "+definition.Table+" to find the rows that have changed")
+		}
+		comparisons[index] = &keyComparison{verification: v, definition: definition, isPresent: map[string]bool{}}
+	}
+	err := v.lists.readRecords(ctx, recordChanges, func(record listRecord) error {
+		for _, change := range record.Changes {
+			if parents := v.lists.parentMaps[change.Table]; parents != nil {
+				parents.setKey(change.Identity, change.Key)
+				continue
+			}
+			for _, comparison := range comparisons {
+				if comparison.definition.Table == change.Table {
+					comparison.isPresent[change.Identity] = !change.IsRemoved
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = v.lists.readRecords(ctx, recordChunk, func(record listRecord) error {
+		comparison := comparisons[record.ListIndex]
+		if parents := v.lists.parentMaps[comparison.definition.Table]; parents != nil {
+			parents.addChunk(record.Chunk)
+			return nil
+		}
+		return comparison.compareChunk(ctx, record.Chunk)
+	})
+	if err != nil {
+		return err
+	}
+	for _, parents := range v.lists.parentMaps {
+		parents.sortEntries()
+	}
+	return v.scanParents(ctx)
+}
+
+// scanParents gives the parent maps the present keys, and adds a move for each that has changed.
+func (v *verification) scanParents(ctx context.Context) error {
+	for _, definition := range v.lists.definitions {
+		if definition.Kind != listParents {
+			continue
+		}
+		err := definition.scanRows(ctx, v.connection, nil, nil, func(chunk rowChunk) error {
+			for index, identity := range chunk.Identities {
+				v.moves = append(v.moves, v.lists.setParent(definition.Table, identity, chunk.Keys[index])...)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keyComparison compares a list other than listParents with its table. A move cannot be told from a delete and an insert
+// there, but each harmful one adds a row to the remaining range or removes one.
+type keyComparison struct {
+	*verification
+	definition listDefinition
+	// isPresent overrides the chunks, by identity.
+	isPresent map[string]bool
+	// lower is the Upper of the previous chunk.
+	lower []string
+}
+
+// compareChunk takes the list's chunks in their order.
+func (c *keyComparison) compareChunk(ctx context.Context, stored rowChunk) error {
+	lower := c.lower
+	c.lower = stored.Upper
+	if c.remaining.Upper == nil || stored.Upper != nil && slices.Equal(c.definition.Identity, c.definition.KeyColumns) && c.hasLanded(stored.Upper) {
+		return nil
+	}
+	expected := make(map[string]bool, len(stored.Identities))
+	for _, identity := range stored.Identities {
+		if _, isChanged := c.isPresent[identity]; !isChanged {
+			expected[identity] = true
+		}
+	}
+	err := c.definition.scanRows(ctx, c.connection, lower, stored.Upper, func(present rowChunk) error {
+		var added []string
+		for _, identity := range present.Identities {
+			if !expected[identity] && !c.isPresent[identity] {
+				added = append(added, identity)
+			}
+			delete(expected, identity)
+			delete(c.isPresent, identity)
+		}
+		return c.requireOutsideRemainingRange(ctx, added)
+	})
+	if err != nil {
+		return err
+	}
+	removed := slices.Collect(maps.Keys(expected))
+	// The feed also delivers the inserts of rows that a policy hides.
+	if stored.Upper == nil && !c.definition.HasRowSecurity {
+		for identity, isPresent := range c.isPresent {
+			if isPresent {
+				removed = append(removed, identity)
+			}
+		}
+	}
+	return c.requireOutsideRemainingRange(ctx, removed)
+}
+
+func (c *keyComparison) hasLanded(key []string) bool {
+	if c.remaining.Lower == nil {
+		return false
+	}
+	result, isKnown := c.order.compareKeys(key, c.remaining.Lower)
+	return isKnown && result <= 0
+}
+
+// requireOutsideRemainingRange returns a *model.Refusal if one of identities has a key that has not landed.
+func (c *keyComparison) requireOutsideRemainingRange(ctx context.Context, identities []string) (err error) {
+	var candidateKeys [][]string
+	hasRemainingKey := false
+	for _, identity := range identities {
+		key := c.definition.getKey(identity)
+		result, isKnown := c.order.compareKeys(key, c.remaining.Upper)
+		if !c.hasLanded(key) && (!isKnown || result <= 0) {
+			candidateKeys = append(candidateKeys, key)
+		}
+	}
+	for keys := range slices.Chunk(candidateKeys, chunkRowCount) {
+		hasRemainingKey, err = c.containsRemainingKey(ctx, keys)
+		if err != nil {
+			return err
+		}
+		if hasRemainingKey && c.definition.Kind == listVersions {
+			return newInterruptionRefusal(c.remaining, "someone has written remaining rows of "+c.definition.Table+", which pgland cannot identify")
+		} else if hasRemainingKey {
+			return newInterruptionRefusal(c.remaining, "someone has meanwhile added or removed remaining keys of "+c.definition.Table)
+		}
+	}
+	return nil
+}
+
+// containsRemainingKey lets PostgreSQL compare keys with the remaining range, by the types and collations of the batch table.
+func (v *verification) containsRemainingKey(ctx context.Context, keys [][]string) (isContained bool, err error) {
+	var values, arrays []string
+	var arguments []any
+	for index, name := range v.key.Columns {
+		var typeName string
+		err = v.connection.QueryRow(ctx, `SELECT pg_catalog.format_type(pg_catalog.pg_basetype($1::pg_catalog.oid), -1)`,
+			v.table.Columns[v.table.FindColumn(name)].TypeOID).Scan(&typeName)
+		if err != nil {
+			return false, err
+		}
+		texts := make([]string, len(keys))
+		for keyIndex, key := range keys {
+			texts[keyIndex] = key[index]
+		}
+		values = append(values, syntax.QuoteIdentifier(name)+"::"+typeName)
+		arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", index+1))
+		arguments = append(arguments, texts)
+	}
+	query := fmt.Sprintf(`SELECT EXISTS (SELECT FROM (SELECT %s FROM %s WHERE false UNION ALL SELECT %s FROM ROWS FROM (%s) listed (%[1]s)) compared WHERE %[5]s)`,
+		v.key.formatColumns("%s"), v.key.Table, strings.Join(values, ", "), strings.Join(arrays, ", "), v.remaining.formatCondition(""))
+	err = readWithScript(ctx, v.connection, v.lists.definitions[0].Script, func() error {
+		return v.connection.QueryRow(ctx, query, arguments...).Scan(&isContained)
+	})
+	return isContained, err
+}
+
+// newInterruptionRefusal stops a series whose keys in remaining have not landed.
+func newInterruptionRefusal(remaining KeyRange, cause string) *model.Refusal {
+	hint := "Submit the file again."
+	if remaining.Lower != nil {
+		hint = "The landed parts stay. If the application changes no key of that table, submit the file with the condition " +
+			KeyRange{Key: remaining.Key, Lower: remaining.Lower}.Describe() + "."
+	}
+	return &model.Refusal{
+		Reason: model.ReasonDrift, Table: remaining.Key.Table, Hint: hint,
+		Message: "the change feed was interrupted, and " + cause + ", so a changed key could make the series change a row twice or miss it",
+	}
+}
