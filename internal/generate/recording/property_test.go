@@ -32,6 +32,7 @@ var (
 const (
 	shopSchemaSQL = `
 		CREATE TABLE wallets (id int PRIMARY KEY, cents int CHECK (cents >= 0), visit_count int DEFAULT 0, note text, updated_at timestamptz DEFAULT now());
+		CREATE VIEW wallet_profiles AS SELECT id, visit_count AS visits FROM wallets;
 		CREATE TABLE carts (id serial PRIMARY KEY, code text UNIQUE, token uuid DEFAULT gen_random_uuid(), receipt text, created_at timestamptz DEFAULT now(), closed_at timestamptz);
 		CREATE TABLE lines (id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT 5), cart_id int REFERENCES carts ON DELETE CASCADE, label text);
 		CREATE TABLE audit (wallet_id int, cents int, tenant text DEFAULT nullif(current_setting('app.tenant', true), ''), logged_at timestamptz DEFAULT clock_timestamp());
@@ -64,7 +65,7 @@ const (
 )
 
 // In a template, each # becomes a random digit. At run time, :state becomes a checksum of every earlier response,
-// :cart the last returned key, and :receipt a value that is computed from that key and its token.
+// :cart the last returned key, :receipt a value that is computed from that key and its token, and :visits the last unasserted visit count.
 var (
 	programTemplates = []string{
 		`SELECT * FROM wallets WHERE id = #`,
@@ -98,6 +99,8 @@ var (
 		`INSERT INTO carts (code, closed_at) VALUES ('#', now()) ON CONFLICT (code) DO UPDATE SET closed_at = excluded.closed_at`,
 		`SAVEPOINT s; UPDATE wallets SET cents = cents * 2 WHERE id = #; SELECT sum(cents) FROM wallets; ROLLBACK TO s`,
 		`SAVEPOINT s; UPDATE wallets SET cents = 0 WHERE id = # AND cents > 40; ROLLBACK TO s`,
+		`SELECT visits FROM wallet_profiles WHERE id = 1; UPDATE wallets SET note = 'saved', visit_count = :visits WHERE id = 1`,
+		`SELECT visit_count AS visits FROM wallets WHERE id = 1; TRUNCATE wallets; INSERT INTO wallets (id, visit_count) VALUES (1, :visits)`,
 	}
 	// endingTemplates are the last statements. A response can decide against the write that follows \if.
 	endingTemplates = []string{
@@ -113,7 +116,7 @@ var (
 		`INSERT INTO carts (code) VALUES ('#') ON CONFLICT DO NOTHING`,
 	}
 	// unusedColumns do not enter :state, so the author's declaration is true.
-	unusedColumns = []string{"wallets.visit_count", "wallets.updated_at", "carts.created_at"}
+	unusedColumns = []string{"wallets.visit_count", "wallet_profiles.visits", "wallets.updated_at", "carts.created_at"}
 )
 
 type programStatement struct {
@@ -160,9 +163,9 @@ func generateProgram(random *rand.Rand) (program []programStatement) {
 // runProgram continues after errors, and returns the responses without generated and unused values, and the returned key of a pass or "".
 func runProgram(t *testing.T, url string, program []programStatement) (responses, pass string) {
 	connections := []*pgx.Conn{pgtest.Connect(t, url), pgtest.Connect(t, url)}
-	generated := map[string]string{"cart": "0", "token": "", "pass": ""}
+	generated := map[string]string{"cart": "0", "token": "", "pass": "", "visits": "0"}
 	for _, statement := range program {
-		sql := strings.NewReplacer(":state", fmt.Sprint(crc32.ChecksumIEEE([]byte(responses))), ":cart", generated["cart"],
+		sql := strings.NewReplacer(":state", fmt.Sprint(crc32.ChecksumIEEE([]byte(responses))), ":cart", generated["cart"], ":visits", generated["visits"],
 			":receipt", strings.ToUpper(generated["cart"]+"/"+generated["token"])).Replace(statement.sql)
 		sql, isConditional := strings.CutPrefix(sql, `\if `)
 		if isConditional && crc32.ChecksumIEEE([]byte(responses))%2 == 0 {
