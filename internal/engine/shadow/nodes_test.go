@@ -211,6 +211,29 @@ func TestReportsOfACancelledRoleDelayNothing(t *testing.T) {
 	assert.Equal(t, "0", f.onNode(cluster.Standbys[0]).queryText(`SELECT sum(conflicts) FROM pg_stat_database`))
 }
 
+// When a fence fails, a session of its lock queue gets a table, and the standby replays that lock without the gate's.
+func TestCancelledRoleDelaysNoReplayOfALockWithoutTheGate(t *testing.T) {
+	t.Parallel()
+	f, cluster := startLeaderOfCluster(t, 1, "")
+	f.stager.Config.CancelledRoles = []string{installtest.AppRole}
+	standby := cluster.Standbys[0]
+	reader := pgtest.Connect(t, standby.GetRoleURL(installtest.AppRole, installtest.Password))
+	f.beforeSwap = func() {
+		f.beforeSwap = nil
+		f.waitForReplay(standby)
+		finished := make(chan error)
+		go func() {
+			_, err := reader.Exec(t.Context(), `SELECT count(*), pg_sleep(600) FROM accounts`)
+			finished <- err
+		}()
+		f.onNode(standby).waitUntil(`EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND usename = 'app')`)
+		f.Exec(t, `BEGIN; LOCK accounts; COMMIT`)
+		require.ErrorContains(t, <-finished, "due to user request")
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	require.Nil(t, f.beforeSwap)
+}
+
 // Whichever table the swap locks first, one of the readers holds only the other.
 func TestStandbyReadersOfTwoSwappedTablesDoNotDeadlock(t *testing.T) {
 	t.Parallel()

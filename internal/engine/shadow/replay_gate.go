@@ -87,6 +87,17 @@ func (s *Stager) cancelHolders(connection *pgx.Conn, tableOIDs []uint32) {
 	_, _ = connection.Exec(s.lifetime, cancelHoldersSQL, tableOIDs, s.Config.CancelledRoles, 0) // The replay then only waits longer.
 }
 
+// isReplayWaitingForTable finds a lock that the standby replays without the gate's: when a fence
+// fails, a session of its lock queue gets a table for a moment. Only Config.CancelledRoles needs that.
+func (s *Stager) isReplayWaitingForTable(connection *pgx.Conn, tableOIDs []uint32) (isWaiting bool) {
+	if len(s.Config.CancelledRoles) == 0 {
+		return false
+	}
+	const query = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = ANY ($1) AND mode = 'AccessExclusiveLock' AND NOT granted)`
+	err := connection.QueryRow(s.lifetime, query, tableOIDs).Scan(&isWaiting)
+	return err == nil && isWaiting
+}
+
 // waitUntilReplayIsSafe returns true when the gate should open for a moment, and
 // false when the job has ended, the session has failed, or needsShorterTimeout is true.
 func (s *Stager) waitUntilReplayIsSafe(connection *pgx.Conn, jobID int64, tableOIDs []uint32, needsShorterTimeout func() bool) bool {
@@ -97,7 +108,7 @@ func (s *Stager) waitUntilReplayIsSafe(connection *pgx.Conn, jobID int64, tableO
 		var partialHolderAge *time.Duration
 		var waitsForSnapshot bool
 		err := connection.QueryRow(ctx, `SELECT * FROM pgland_shadow.observe_gate($1)`, jobID).Scan(&waited, &hasHolder, &partialHolderAge, &waitsForSnapshot)
-		if waited != nil {
+		if waited != nil || err == nil && hasHolder && s.isReplayWaitingForTable(connection, tableOIDs) {
 			s.cancelHolders(connection, tableOIDs)
 		}
 		switch {

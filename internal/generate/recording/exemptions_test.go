@@ -45,6 +45,9 @@ func TestOrderOfAWritingQueryIsAsserted(t *testing.T) {
 	for _, statement := range []string{
 		`WITH inserted AS (INSERT INTO marks VALUES (1)) SELECT * FROM ranking;`,
 		`INSERT INTO marks SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id RETURNING id;`,
+		`SELECT id, mark_count FROM (SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id LIMIT 2) page
+		  LEFT JOIN LATERAL (SELECT count(*) AS mark_count FROM marks WHERE marks.id = page.id) counts ON true;` + laterWrite,
+		`WITH page AS (SELECT id FROM accounts WHERE id IN (8, 9) ORDER BY balance, id LIMIT 2) SELECT * FROM (SELECT 1) one, page;` + laterWrite,
 	} {
 		f.Exec(t, `UPDATE accounts SET balance = 100; DELETE FROM marks`)
 		f.run(statement, func(_ *testing.T, b *testBranch) {
@@ -86,6 +89,7 @@ func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
 		CREATE TABLE members (id int, visit_count int); CREATE TABLE guests () INHERITS (members); INSERT INTO guests VALUES (1, 7);
 		ALTER TABLE members ADD visits int GENERATED ALWAYS AS (visit_count) STORED;
 		CREATE FUNCTION get_account(int) RETURNS SETOF accounts STABLE LANGUAGE sql AS 'SELECT * FROM accounts WHERE id = $1';
+		CREATE TABLE plans (expires_at timestamptz, updated_at timestamptz, settings jsonb); INSERT INTO plans VALUES ('2020-01-01', '2020-01-01', '{}');
 		CREATE PROCEDURE remove_members() LANGUAGE sql AS 'TRUNCATE members'`)
 	const saveBalance = `UPDATE accounts SET balance = 100 WHERE id = 1;`
 	for _, test := range []struct {
@@ -100,12 +104,19 @@ func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
 		{"an inheritance child", `TABLE members; UPDATE guests SET visit_count = 7;`, "members.visit_count", 2},
 		{"TRUNCATE", `TABLE guests; TRUNCATE guests; INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
 		{"TRUNCATE in a procedure", `TABLE guests; CALL remove_members(); INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
+		{"a time that is computed from the clock", `TABLE plans; UPDATE plans SET updated_at = now() + interval '30 days';`, "plans.updated_at", 2},
+		{"a document with the clock", `TABLE plans; UPDATE plans SET settings = jsonb_build_object('seen', now());`, "plans.settings", 2},
+		{"the clock in another column than a modification time", `TABLE plans; UPDATE plans SET expires_at = now();`, "plans.expires_at", 2},
 	} {
 		f.run(test.name, func(t *testing.T, b *testBranch) {
 			require.NotContains(t, b.runPsql(test.script), "ERROR")
 			b.requireRemedy(test.statementNumber, "can overwrite a newer value", model.DraftOptions{Unasserted: []string{test.declaration}})
 		})
 	}
+	f.run("a modification time", func(_ *testing.T, b *testBranch) {
+		b.runPsql(`TABLE plans; UPDATE plans SET updated_at = now(), expires_at = expires_at + interval '1 day';`)
+		b.land(model.DraftOptions{Unasserted: []string{"plans.updated_at", "plans.expires_at"}})
+	})
 	f.run("another column of the view's table", func(_ *testing.T, b *testBranch) {
 		b.runPsql(`SELECT * FROM statements WHERE id = 1; UPDATE accounts SET note = 'x' WHERE id = 1;`)
 		b.land(model.DraftOptions{Unasserted: []string{"statements.credit"}})

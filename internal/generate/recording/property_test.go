@@ -70,6 +70,7 @@ var (
 	programTemplates = []string{
 		`SELECT * FROM wallets WHERE id = #`,
 		`SELECT id, cents FROM wallets ORDER BY cents, id LIMIT 2`,
+		`SELECT page.id FROM (SELECT id FROM wallets WHERE id <= 3 ORDER BY cents, id LIMIT 3) page LEFT JOIN LATERAL (SELECT FROM passes WHERE wallet_id = page.id LIMIT 1) first_pass ON true`,
 		`SELECT count(*) FROM carts WHERE closed_at IS NULL`,
 		`UPDATE wallets SET cents = cents + # WHERE id = #`,
 		`UPDATE wallets SET cents = cents - #0 WHERE id = # AND cents >= 40 RETURNING cents`,

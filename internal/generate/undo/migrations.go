@@ -123,13 +123,18 @@ func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
 		initialValue := cmp.Or(t.initialValues[name], "NULL")
 		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM (%s)::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
 	}
-	deletes := filterOperation(listOwnChanges(changes), model.OperationDelete)
+	deletes := filterOperation(changes, model.OperationDelete)
 	if len(conditions) == 0 || len(deletes) == 0 {
 		return ""
 	}
 	key := t.getIdentifyingColumns()
+	condition := strings.Join(conditions, " OR ")
+	if len(t.Key) > 0 && !slices.ContainsFunc(deletes, func(c *change) bool { return !c.isFromTrigger }) {
+		// The undo's trigger can update its row instead, and formatOtherColumnQuery then compares the added columns.
+		condition = fmt.Sprintf("(%s) AND NOT EXISTS (SELECT FROM %s a WHERE %s)", condition, t.formatImages(proposal.NewImageSchema), t.formatColumns(key, " AND ", "a.{column} = t.{column}"))
+	}
 	return fmt.Sprintf("%s FROM %s t JOIN %s u ON ROW(%s)::text = ROW(%s)::text\nWHERE %s",
 		t.formatFailingRow(t.formatKeyText(key, "t.{column}"), "NULL", "'has a value in a column that was added after the landing'"),
 		t.formatImages(proposal.OldImageSchema), f.writeDataTable(t, t.listDataColumns(prefixLanded, key), deletes),
-		t.formatColumns(key, ", ", "t.{column}"), t.formatColumns(key, ", ", "{new}"), strings.Join(conditions, " OR "))
+		t.formatColumns(key, ", ", "t.{column}"), t.formatColumns(key, ", ", "{new}"), condition)
 }

@@ -13,9 +13,29 @@ import (
 func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
 	const migration = `ALTER TABLE t ADD credit int NOT NULL DEFAULT 0, ADD tags text[] DEFAULT '{a}', ADD seen_at timestamptz DEFAULT now(), ADD note text;`
 	const partitionedSQL = `CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT`
+	const triggerSQL = `CREATE TABLE users (id int PRIMARY KEY);
+		CREATE FUNCTION copy_user() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+		  DELETE FROM t WHERE id = OLD.id; INSERT INTO t SELECT NEW.id WHERE NEW.id > 0; RETURN NULL; END';
+		CREATE TRIGGER copy_user AFTER INSERT OR DELETE ON users FOR EACH ROW EXECUTE FUNCTION copy_user()`
 	runUndoCases(t, map[string]undoCase{
 		"a keyed row":   {schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET credit = 5`, expected: "public.t id=1"},
 		"a keyless row": {schema: `CREATE TABLE t (id int)`, change: `INSERT INTO t VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, expected: "public.t id=1"},
+		"a keyed row of a trigger": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY);` + triggerSQL, change: `INSERT INTO users VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, expected: "public.t id=1",
+		},
+		"a keyless row of a trigger": {
+			schema: `CREATE TABLE t (id int);` + triggerSQL, change: `INSERT INTO users VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, expected: "public.t id=1",
+		},
+		"no write to a row of a trigger": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY);` + triggerSQL, change: `INSERT INTO users VALUES (1)`, later: migration, query: `SELECT count(*)::text FROM t`, expected: "0",
+		},
+		"a counter that the undo's trigger keeps": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY, user_count int); CREATE TABLE users (id int PRIMARY KEY);
+				CREATE FUNCTION count_users() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+				  INSERT INTO t VALUES (1, (SELECT count(*) FROM users)) ON CONFLICT (id) DO UPDATE SET user_count = excluded.user_count; RETURN NULL; END';
+				CREATE TRIGGER count_users AFTER INSERT OR DELETE ON users FOR EACH ROW EXECUTE FUNCTION count_users()`,
+			change: `INSERT INTO users VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, query: `SELECT user_count || note FROM t`, expected: "0x",
+		},
 		"a write of a later default": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`,
 			later: `ALTER TABLE t ADD is_verified bool; ALTER TABLE t ALTER is_verified SET DEFAULT true; UPDATE t SET is_verified = true`, expected: "public.t id=1",

@@ -31,9 +31,11 @@ type builder struct {
 	unasserted *unassertedValues
 	// lastWriteNumber is the Number of the last committed write.
 	lastWriteNumber int
-	steps           []Step
-	text            strings.Builder
-	lineCount       int
+	// orderingWrites is empty unless the file pins a value.
+	orderingWrites []orderingWrite
+	steps          []Step
+	text           strings.Builder
+	lineCount      int
 	// lastLines holds the last line of the text of each of steps.
 	lastLines []int
 	problems  []model.RecordProblem
@@ -120,6 +122,9 @@ func (b *builder) locateWrites(entries []*Entry) {
 		}
 	}
 	b.generated.locatePins(writes)
+	if len(b.generated.lastPinNumbers) > 0 {
+		b.orderingWrites = b.generated.schema.listOrderingWrites(writes)
+	}
 	if len(writes) == 0 {
 		b.addProblem(nil, errors.New("the record has no committed write"))
 	}
@@ -271,7 +276,7 @@ func (b *builder) formatEntry(entry *Entry, root *pg.Node, pins []pinnedColumn) 
 	if err == nil {
 		sql, err = b.wrapInAssertion(entry, root, sql)
 	}
-	return conflictAssertion + sql, "write", err
+	return b.formatKeyPositionAssertions(entry, pins) + conflictAssertion + sql, "write", err
 }
 
 // checkTemporaryTables rejects a name that two connections use for a temporary

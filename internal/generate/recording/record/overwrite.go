@@ -12,6 +12,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/generate/recording/writelog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -36,7 +37,7 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 	for _, name := range names {
 		namesTable := !name.isRootTable || slices.Contains(relations, name.table)
 		isReplaced := slices.ContainsFunc(assignments, func(assignment syntax.Assignment) bool {
-			return assignment.Column == name.column && !isRelativeValue(assignment.Value, assignment)
+			return assignment.Column == name.column && !isRelativeValue(assignment.Value, assignment) && !setsModificationTime(assignment)
 		})
 		var cause string
 		switch {
@@ -70,7 +71,7 @@ func hasWrite(entry *Entry, operationPrefix string, name columnName) bool {
 	return false
 }
 
-// isRelativeValue reports whether value is the current value of the column of assignment, or the clock, inside only operators and casts.
+// isRelativeValue reports whether value is the current value of the column of assignment inside only operators and casts.
 func isRelativeValue(value *pg.Node, assignment syntax.Assignment) bool {
 	if operation := value.GetAExpr(); operation != nil {
 		return operation.Kind == pg.A_Expr_Kind_AEXPR_OP && (isRelativeValue(operation.Lexpr, assignment) || isRelativeValue(operation.Rexpr, assignment))
@@ -78,9 +79,18 @@ func isRelativeValue(value *pg.Node, assignment syntax.Assignment) bool {
 	if cast := value.GetTypeCast(); cast != nil {
 		return isRelativeValue(cast.Arg, assignment)
 	}
-	if value.GetFuncCall() != nil || value.GetSqlvalueFunction() != nil {
-		return readsClock(value)
-	}
 	qualifier, name := syntax.SplitName(value.GetColumnRef().GetFields())
 	return name == assignment.Column && (qualifier == "" || qualifier == assignment.Qualifier)
+}
+
+// setsModificationTime reports whether assignment gives the unchanged clock to a column in which the overwrite rule allows that.
+func setsModificationTime(assignment syntax.Assignment) bool {
+	value := assignment.Value
+	for value.GetTypeCast() != nil {
+		value = value.GetTypeCast().Arg
+	}
+	if _, name := syntax.SplitName(value.GetFuncCall().GetFuncname()); name == "timezone" && len(value.GetFuncCall().Args) == 2 {
+		value = value.GetFuncCall().Args[1]
+	}
+	return isPlainClockReading(value) && overwrite.IsModificationTime(assignment.Column)
 }

@@ -172,16 +172,23 @@ func isPlanned(root *pg.Node) bool {
 	return root.GetCopyStmt().GetQuery() != nil
 }
 
-// hasOrder reports whether query has ORDER BY or is a UNION ALL, or passes on the rows of one subquery that has. visible has the outer WITH queries.
+// hasOrder reports whether query has ORDER BY or is a UNION ALL, or passes on the rows of a subquery that has. visible has the outer WITH queries.
 func hasOrder(query *pg.SelectStmt, visible []*pg.Node) bool {
 	if len(query.GetSortClause()) > 0 || query.GetAll() {
 		return true
 	}
-	if len(query.GetFromClause()) != 1 || query.GroupClause != nil || query.DistinctClause != nil {
+	if query == nil || query.GroupClause != nil || query.DistinctClause != nil {
 		return false
 	}
 	visible = slices.Concat(visible, query.WithClause.GetCtes())
-	source := query.FromClause[0]
+	return slices.ContainsFunc(query.FromClause, func(source *pg.Node) bool { return isOrderedSource(source, visible) })
+}
+
+// isOrderedSource is hasOrder for an item of a FROM clause. A join can keep the order of either input.
+func isOrderedSource(source *pg.Node, visible []*pg.Node) bool {
+	if join := source.GetJoinExpr(); join != nil {
+		return isOrderedSource(join.Larg, visible) || isOrderedSource(join.Rarg, visible)
+	}
 	for index, node := range slices.Backward(visible) {
 		if definition := node.GetCommonTableExpr(); source.GetRangeVar().GetSchemaname() == "" && definition.Ctename == source.GetRangeVar().GetRelname() {
 			return hasOrder(definition.Ctequery.GetSelectStmt(), visible[:index])

@@ -1,0 +1,16 @@
+# A recorded file wrote to a customer's row
+
+Found by an independent model tester.
+
+**Symptom.** A session inserted an order with `RETURNING id`, and then an item for `max(id)`. A customer added an order before the landing, and got the item. A ledger whose trigger continues from the highest key lost the landed credit.
+
+**Cause.** The returned key is reserved during the session, so the row lands below customers' later rows. Keys were ordered only among the session's own.
+
+**Fix.** If the insert's own code, or that of a later write, reads the table and can order by the key, the file first asserts that no row has a higher one.
+Any `ORDER BY`, `min` or `max` beside a read of that column counts, as do an inequality on it and dynamic SQL. Reads need nothing, because their results are asserted.
+
+Rejected: that assertion after every lock. An ORM's `select_for_update` and `create` would then never land on a busy table. So a consumer that polls `id > last_id` can still miss a row with a reserved key, which the file shows as a literal.
+
+**Cost.** Such a session is refused if a customer inserts before the landing, unless it has `--literal`. The role must be able to read the key.
+
+**Test.** `TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest` failed first. The random programs cannot find this: their customers write before the session, because the oracle compares the order of keys.
