@@ -35,3 +35,16 @@ The tester later found two more cases:
 **Cost.** These need `pgland:accept` now: a time that only the landing's trigger sets, such as `last_comment_at`; a float counter whose sums are rounded; a counter that began as `NULL`; a conditional trigger's date on the day of the landing, or its time in a row that it also sets on insert; an audit table that the role cannot read, or with other numbers, such as an old and a new amount. A probe updates each of its rows up to twice more, which was not timed.
 
 **Test.** `times_test.go` and `numbers_test.go` in `internal/generate/undo`.
+
+With each exemption put back in turn, `TestUndoWithoutAnEditRevertsWhatTriggersWrote` found its wrong result (seed 41):
+
+| Exemption | Cases before the failure |
+| --- | --- |
+| The undo's time in a cleared `paid_at`, and in a reinserted `created_at` | 39 and 86 |
+| The proposal's own `now()` | 112 |
+| One `SET` list, with any new time exempt | 19 |
+| A keyless table's time column, without the test for ambiguous sums | 29 |
+| `NULL` as 0, and rounded floats | 13 and 100 |
+| A declared ledger | 32 |
+
+Putting back only the `SET` list, or only the keyless exemption, gave no failure in the several minutes that each ran. A second check covers each.

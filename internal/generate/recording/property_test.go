@@ -26,7 +26,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("recording.seed", 1, "the first seed of the random client programs")
-	caseCount = flag.Uint64("recording.cases", 20, "their number")
+	caseCount = flag.Uint64("recording.cases", 40, "their number")
 )
 
 const (
