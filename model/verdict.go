@@ -56,6 +56,14 @@ type CodeError struct {
 	Message, Detail, Hint, Context string
 	// IsRaised is true for PL/pgSQL's RAISE, whose text the function has composed.
 	IsRaised bool
+	// Scope is nil unless the objects of the failed execution are known separately from those of the proposal's stored rehearsals.
+	Scope *ErrorScope
+}
+
+// ErrorScope has the relations and functions that a failed execution can have used.
+type ErrorScope struct {
+	// ObjectOIDs is nil for all.
+	ObjectOIDs []uint32
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Reason, r.Message) }

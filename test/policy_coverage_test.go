@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -132,6 +133,117 @@ func TestRuleDoesNotCoverANotificationOfALaterTrigger(t *testing.T) {
 	}
 }
 
+// The landing has no repeated rehearsal, because the trigger follows its first attempt.
+func TestRuleDoesNotCoverATriggerThatIsCreatedBetweenAttempts(t *testing.T) {
+	t.Parallel()
+	for body, expectedState := range map[string]string{"NOTIFY jobs": "refused", "EXECUTE reverse('sboj YFITON')": "refused", "NULL": "landed"} {
+		t.Run(body, func(t *testing.T) {
+			h := newHarness(t)
+			h.execute(`CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + body + `; RETURN NULL; END $$`)
+			h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{{Name: "small", Principals: []string{"*"}, Tables: []string{"*"}, MaxRows: 20}}})
+			id := h.rehearseAfter("", `UPDATE accounts SET balance = balance + 1 WHERE id = 1`).ID
+			blocker := pgtest.Connect(t, h.GetDatabaseURL())
+			pgtest.Execute(t, blocker, `BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE`)
+			_, err := h.api.RequestLanding(h.ctx, id)
+			require.NoError(t, err)
+			h.waitUntilProgressMatches(id, "trying again|before the gate was armed")
+			pgtest.Execute(t, blocker, `CREATE TRIGGER announce AFTER UPDATE ON accounts EXECUTE FUNCTION announce(); COMMIT`)
+			h.waitForSQL(`SELECT state IN ('landed', 'refused') FROM pgland.proposals WHERE id = $1`, id)
+			assert.EqualValues(t, 1, h.queryInteger(`SELECT count(*) FROM pgland.proposals WHERE state = '`+expectedState+`' AND id = '`+id+`'`), h.getProposalJSON(id))
+		})
+	}
+}
+
+func TestRuleCoversVariablesOfGsetThatAreConstants(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE inputs (value text); INSERT INTO inputs VALUES ('5'); GRANT SELECT ON inputs TO app;
+		CREATE FUNCTION announce() RETURNS int LANGUAGE plpgsql AS $$ BEGIN NOTIFY jobs; RETURN 1; END $$`)
+	h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{{Name: "small", Principals: []string{"*"}, Tables: []string{"*"}, MaxRows: 20}}})
+	formatSource := func(query, expression string) string {
+		return query + " \\gset\nUPDATE accounts SET balance = balance + " + expression + " WHERE id = 1;"
+	}
+	for source, mayNotify := range map[string]bool{
+		formatSource(`SELECT -5.5 AS amount`, `abs(:amount)`):                                      false,
+		formatSource(`SELECT 'announce()' AS amount`, `length(:'amount')`):                         false,
+		formatSource(`UPDATE accounts SET balance = balance + 1 WHERE id = 2 RETURNING id`, `:id`): false,
+		formatSource(`SELECT 'announce()' AS amount`, `:amount`):                                   true,
+		formatSource(`SELECT announce() AS amount`, `:amount`):                                     true,
+		formatSource(`SELECT 5 AS amount`, `:amount + announce()`):                                 true,
+		formatSource(`SELECT 'announce' AS amount`, `:"amount"()`):                                 true,
+		formatSource(`SELECT 5 AS amount`, `9 -:amount`):                                           true,
+	} {
+		proposal := h.rehearseAfter("", source)
+		require.Equal(t, model.StateRehearsed, proposal.State, "%s: %s", source, encodeJSON(t, proposal.Verdict))
+		assert.Equal(t, mayNotify, proposal.NeedsApproval(), source)
+	}
+
+	source := formatSource(`SELECT value FROM inputs`, `:value`)
+	id := h.rehearseAfter("", source).ID
+	h.execute(`UPDATE inputs SET value = '7'; UPDATE accounts SET balance = 100 WHERE id = 1`)
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT state = 'landed' FROM pgland.proposals WHERE id = $1`, id)
+	assert.EqualValues(t, 107, h.queryInteger(`SELECT balance FROM accounts WHERE id = 1`))
+
+	// The value becomes SQL after the seal, so no rehearsal sees it.
+	id = h.rehearseAfter("", source).ID
+	blocker := pgtest.Connect(t, h.GetDatabaseURL())
+	pgtest.Execute(t, blocker, `BEGIN; UPDATE inputs SET value = 'announce()'; SELECT FROM accounts WHERE id = 1 FOR UPDATE`)
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitUntilProgressMatches(id, "trying again|before the gate was armed")
+	pgtest.Execute(t, blocker, `COMMIT`)
+	h.waitForSQL(`SELECT state IN ('landed', 'refused') FROM pgland.proposals WHERE id = $1`, id)
+	assert.Contains(t, h.getProposalJSON(id), "the variable :value was a number in the rehearsal")
+	assert.EqualValues(t, 107, h.queryInteger(`SELECT balance FROM accounts WHERE id = 1`))
+}
+
+func TestMigrationDoesNotEscapeThePolicyOfALaterDependentTable(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`GRANT CREATE ON SCHEMA public TO app; BEGIN; SET LOCAL ROLE app;
+		CREATE TABLE ledger (id int PRIMARY KEY, fee int); CREATE TABLE notes (id int PRIMARY KEY, fee int); CREATE TYPE side AS ENUM ('debit');
+		CREATE FUNCTION compute_fee() RETURNS int LANGUAGE sql AS 'SELECT 5';
+		CREATE FUNCTION set_fee() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.fee := compute_fee(); RETURN NEW; END $$; COMMIT`)
+	h.setPolicy(false, approval.RuleSet{Requirements: []approval.Requirement{{Name: "ledger", Tables: []string{"ledger"}}}})
+	const replaceSQL = `CREATE OR REPLACE FUNCTION compute_fee() RETURNS int LANGUAGE sql AS 'SELECT 0';`
+	const triggerSQL = `CREATE TRIGGER set_fee BEFORE INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION set_fee()`
+	for _, test := range []struct{ source, laterSQL, undoSQL string }{
+		{replaceSQL, triggerSQL, `DROP TRIGGER set_fee ON ledger`},
+		{`ALTER TABLE notes ADD body text; ` + replaceSQL, triggerSQL, `DROP TRIGGER set_fee ON ledger`},
+		{`CREATE FUNCTION compute_fee(amount int) RETURNS int RETURN 0`, triggerSQL, `DROP TRIGGER set_fee ON ledger`},
+		{`ALTER TYPE side RENAME VALUE 'debit' TO 'credit'`, `ALTER TABLE ledger ADD kind side`, `ALTER TABLE ledger DROP kind`},
+	} {
+		id := h.rehearseAfter("", "-- pgland:migration\n"+test.source).ID
+		h.execute(test.laterSQL)
+		h.landWithReason(id, model.ReasonDrift)
+		assert.Contains(t, h.getProposalJSON(id), "public.ledger began to use")
+		assert.Zero(t, h.queryInteger(`SELECT count(*) FROM pgland.proposals WHERE state = 'landed'`), test.source)
+		h.execute(test.undoSQL)
+	}
+
+	// The trigger follows the first attempt of the step, which waits for notes.
+	id := h.rehearseAfter("", "-- pgland:migration\nBEGIN; ALTER TABLE notes ADD body text; "+replaceSQL+" COMMIT;").ID
+	blocker := pgtest.Connect(t, h.GetDatabaseURL())
+	pgtest.Execute(t, blocker, `BEGIN; SELECT FROM notes`)
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT EXISTS (SELECT FROM pgland.proposals p JOIN pgland.attempts ON proposal_id = p.id WHERE series_id = $1)`, id)
+	pgtest.Execute(t, blocker, triggerSQL+`; COMMIT`)
+	h.landWithReason(id, model.ReasonDrift)
+	assert.EqualValues(t, 5, h.queryInteger(`SELECT compute_fee()`))
+
+	// No policy covers notes.
+	h.execute(`DROP TRIGGER set_fee ON ledger`)
+	id = h.rehearseAfter("", "-- pgland:migration\n"+replaceSQL).ID
+	h.execute(strings.Replace(triggerSQL, "ledger", "notes", 1))
+	_, err = h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT state IN ('landed', 'refused') FROM pgland.proposals WHERE id = $1`, id)
+	assert.Zero(t, h.queryInteger(`SELECT compute_fee()`))
+}
+
 func TestNewRequirementHoldsAStartedSeriesOrMigrationUntilItIsApproved(t *testing.T) {
 	t.Parallel()
 	for name, source := range map[string]string{
@@ -219,6 +331,55 @@ func TestErrorOfPrivilegedCodeShowsNoDeniedValue(t *testing.T) {
 
 	h.execute(`GRANT SELECT ON ALL TABLES IN SCHEMA public TO app`)
 	assert.Contains(t, h.runSource(`UPDATE users SET plan = 'unique' WHERE id = 1`).Verdict.Refusal.Message, secretText)
+}
+
+func TestErrorOfADefinerIsHiddenOnlyForTablesThatItsExecutionCanUse(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE api_keys (secret text); INSERT INTO api_keys VALUES ('` + secretText + `'); REVOKE ALL ON api_keys FROM app;
+		CREATE FUNCTION get_tenant() RETURNS int LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT count(*)::int FROM api_keys';
+		CREATE FUNCTION get_number() RETURNS int LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT secret::int FROM api_keys';
+		CREATE FUNCTION find_number() RETURNS int LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ DECLARE number int;
+		  BEGIN EXECUTE reverse('syek_ipa MORF tni::terces TCELES') INTO number; RETURN number; END $$;
+		CREATE TABLE orders (id int PRIMARY KEY, amount int, code text); INSERT INTO orders VALUES (1, 1, 'c1'); ALTER TABLE orders OWNER TO app;
+		CREATE FUNCTION limit_amount() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+		  BEGIN IF NEW.amount > 100 THEN RAISE 'order % exceeds the limit', NEW.id; END IF; RETURN NEW; END $$;
+		CREATE TRIGGER limit_amount BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION limit_amount()`)
+	predecessorID := h.rehearseAfter("", `UPDATE accounts SET balance = balance + 1 WHERE id = 1`).ID
+	for _, form := range []struct{ format, afterID string }{
+		{"-- pgland:batch orders\n%s", ""}, {"-- pgland:migration\nALTER TABLE orders ADD note text; %s", ""}, {"%s", predecessorID}, {"DO $$ BEGIN %s; END $$", ""},
+	} {
+		for statement, expectedText := range map[string]string{
+			`UPDATE orders SET amount = 200`:                               "order 1 exceeds the limit",
+			`UPDATE orders SET amount = code::int WHERE id = get_tenant()`: `"c1"`,
+			`UPDATE orders SET amount = get_number()`:                      "the details are hidden",
+			`UPDATE orders SET amount = find_number()`:                     "",
+		} {
+			source := fmt.Sprintf(form.format, statement)
+			refused, err := h.api.Rehearse(h.ctx, client.Submission{Source: source, AfterID: form.afterID}, nil)
+			require.NoError(t, err)
+			require.Equal(t, model.StateRefused, refused.State, source)
+			assert.Contains(t, refused.Verdict.Refusal.Message, expectedText, source)
+			assert.NotContains(t, h.getProposalJSON(refused.ID), secretText, source)
+		}
+	}
+
+	t.Log("A migration's data change fails on the primary.")
+	id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE orders ADD note text; UPDATE orders SET amount = amount + 50").ID
+	h.execute(`UPDATE orders SET amount = 60`)
+	assert.Contains(t, h.landWithReason(id, model.ReasonSQLError).Verdict.Refusal.Message, "order 1 exceeds the limit")
+
+	t.Log("The function begins to read api_keys between two attempts.")
+	id = h.rehearseAfter("", `UPDATE orders SET amount = amount + 1 WHERE id = 1`).ID
+	blocker := pgtest.Connect(t, h.GetDatabaseURL())
+	pgtest.Execute(t, blocker, `BEGIN; SELECT FROM orders FOR UPDATE`)
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitUntilProgressMatches(id, "trying again|before the gate was armed")
+	pgtest.Execute(t, blocker, `CREATE OR REPLACE FUNCTION limit_amount() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+		BEGIN RAISE 'no key %', (TABLE api_keys); END $$; COMMIT`)
+	h.landWithReason(id, model.ReasonSQLError)
+	assert.NotContains(t, h.getProposalJSON(id), secretText)
 }
 
 func TestDefinerShowsNoValueThatAnotherDefinerReturned(t *testing.T) {

@@ -141,6 +141,43 @@ func TestRestoreKeepsOnlyTheDeclarationsInEffect(t *testing.T) {
 	assert.Equal(t, []string{"public.history"}, listExpiredObjects(t, restored.Connect(t)))
 }
 
+// PostgreSQL prints these definitions differently once it has parsed its own output.
+func TestRestoreKeepsADeclarationWhoseTextItChanges(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE "my ON table" (id int PRIMARY KEY, status varchar(10));
+		CREATE FUNCTION is_open(status varchar) RETURNS boolean BEGIN ATOMIC SELECT status IN ('new', 'paid'); END;
+		CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE FUNCTION test_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM is_open(NEW.status); RETURN NEW; END';
+		CREATE TRIGGER has_list BEFORE UPDATE OF status ON "my ON table" FOR EACH ROW WHEN (NEW.status IN ('paid', ' ON public."my ON table" ')) EXECUTE FUNCTION keep_row();
+		CREATE TRIGGER has_range BEFORE UPDATE ON "my ON table" FOR EACH ROW WHEN (NEW.id BETWEEN 1 AND 5 AND OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION keep_row();
+		CREATE TRIGGER has_call BEFORE UPDATE ON "my ON table" FOR EACH ROW EXECUTE FUNCTION test_row();
+		CREATE TRIGGER is_replaced BEFORE UPDATE ON "my ON table" FOR EACH ROW WHEN (NEW.status IN ('paid', 'sent')) EXECUTE FUNCTION keep_row()`)
+	admin := database.Connect(t)
+	writer := database.Connect(t)
+	pgtest.Execute(t, writer, `BEGIN; INSERT INTO "my ON table" VALUES (1, 'new')`) // A declaration does not wait for it.
+	for _, name := range []string{"has_list", "has_range", "has_call", "is_replaced"} {
+		require.NoError(t, declaration.Add(t.Context(), admin, declaration.Skippable, `"my ON table".`+name))
+	}
+	pgtest.Execute(t, writer, `COMMIT`)
+	database.Exec(t, `CREATE OR REPLACE TRIGGER is_replaced BEFORE UPDATE ON "my ON table" FOR EACH ROW WHEN (NEW.status IN ('paid', 'lost')) EXECUTE FUNCTION keep_row()`)
+	source := database.Database
+	for range 2 {
+		restored := pgtest.NewDatabase(t)
+		dumpPath := filepath.Join(t.TempDir(), "dump")
+		for _, arguments := range [][]string{
+			{"pg_dump", "--dbname", source.URL, "--format=custom", "--file", dumpPath},
+			{"pg_restore", "--dbname", restored.URL, "--exit-on-error", dumpPath},
+		} {
+			output, err := exec.CommandContext(t.Context(), database.Instance.Binaries.GetPath(arguments[0]), arguments[1:]...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+		_, err := install.Install(t.Context(), restored.URL, install.Options{})
+		require.NoError(t, err)
+		assert.Equal(t, []string{`public."my ON table".is_replaced`}, listExpiredObjects(t, restored.Connect(t)))
+		source = restored
+	}
+}
+
 func TestFormatCommandQuotesForTheShell(t *testing.T) {
 	t.Parallel()
 	assert.Equal(t, `pgland declare overwrite public.accounts.note`, declaration.Overwrite.FormatCommand("public.accounts.note"))

@@ -15,6 +15,7 @@ import (
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
@@ -49,6 +50,8 @@ type landingJob struct {
 	savedDuration time.Duration
 	// retryProgress describes the last failed attempt, or is empty.
 	retryProgress string
+	// hasOutdatedEvidence is true once an attempt in place has found other definitions or settings than newest had.
+	hasOutdatedEvidence bool
 }
 
 func (t *term) land(ctx context.Context, job store.Job) (err error) {
@@ -75,12 +78,6 @@ func (j *landingJob) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if j.newest.report.Result.MayNotify && !j.first.report.Result.MayNotify {
-		err = j.Store.CheckRuleCoversNotifications(ctx, j.ProposalID)
-		if err != nil {
-			return err
-		}
-	}
 	// A landing keeps its branch between attempts, so it must not use up those of its submitter's rehearsals.
 	principal := j.Submitter + " (landings)"
 	request := landing.Request{
@@ -101,6 +98,10 @@ func (j *landingJob) run(ctx context.Context) error {
 		return err
 	}
 	err = j.applySeriesLimits(ctx, &request)
+	if err != nil {
+		return err
+	}
+	err = j.applyNotificationPolicy(ctx, &request)
 	if err != nil {
 		return err
 	}
@@ -158,9 +159,25 @@ func (j *landingJob) saveProgress(ctx context.Context, update store.Update) erro
 		offerSeries(update.Refusal, j.first.report.Plan)
 	}
 	if update.Refusal != nil {
+		j.setErrorScope(ctx, update.Refusal.CodeError)
 		return j.saveOutcome(ctx, j.Lease, update)
 	}
 	return j.Store.Update(ctx, j.Lease, update)
+}
+
+// setErrorScope gives failure, which can be nil, the objects of the newest rehearsal if their definitions are unchanged, and otherwise all.
+func (j *landingJob) setErrorScope(ctx context.Context, failure *model.CodeError) {
+	if failure == nil {
+		return
+	}
+	failure.Scope = &model.ErrorScope{}
+	if j.newest == nil || j.hasOutdatedEvidence {
+		return
+	}
+	hasChanged, err := j.newest.evidence.Dependencies.HasSchemaChanged(ctx, j.Pool)
+	if err == nil && !hasChanged {
+		failure.Scope = rehearsal.NewErrorScope(j.newest.evidence.Footprint)
+	}
 }
 
 func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspaces) error {
@@ -179,6 +196,7 @@ func (j *landingJob) attemptUntilVerdict(ctx context.Context, current *workspace
 		startedAt := time.Now()
 		outcome, err := current.attempt(ctx)
 		leave()
+		j.hasOutdatedEvidence = j.hasOutdatedEvidence || current.inPlace.IsEvidenceOutdated()
 		// A retry queues behind those that waited, or a few that keep failing would starve them.
 		queuedAt = getRetryPosition(attemptCount)
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/internal/engine/migration"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/schemastep"
 	"github.com/pgland/pgland/model"
@@ -78,6 +79,12 @@ func (j *migrationJob) run(ctx context.Context) error {
 func lacksDependencies(step *schemastep.Step) bool { return step != nil && len(step.Dependencies) == 0 }
 
 func (j *migrationJob) addNextPart(ctx context.Context, landed store.Part, described model.MigrationPart) error {
+	if landed.Number == 0 { // Each step repeats this test, but its refusal would leave the earlier parts applied.
+		err := migration.VerifyAffectedTables(ctx, j.Pool, j.ProposalID, j.parts)
+		if err != nil {
+			return err
+		}
+	}
 	timeout := j.Config.RehearsedTimeout.Duration()
 	err := j.Store.SetSeriesProgress(ctx, j.Lease, fmt.Sprintf("part %d of %d: %s", landed.Number+1, len(j.parts), described.Description), timeout)
 	if err != nil {

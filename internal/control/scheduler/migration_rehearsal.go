@@ -193,6 +193,7 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 			return replay.Transaction.Send(ctx, batch)
 		},
 	})
+	rehearsal.SetErrorScope(ctx, session, file, tables, err)
 	if err == nil && !isCommitted && len(laterSections) > 0 && rehearsed.FailedCheck == nil {
 		err = fmt.Errorf("a second execution of the data change of proposal %s failed", r.request.Job.ProposalID)
 	}

@@ -81,6 +81,7 @@ func (s *Scheduler) applyPredecessor(ctx context.Context, opened *branch.Branch,
 		return replay.Transaction.Send(ctx, batch)
 	}
 	_, err = rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{ValidateEffect: s.Effects.ValidateEffect, Replay: commit})
+	rehearsal.SetErrorScope(ctx, session, file, tables, err)
 	if err == nil && !isApplied {
 		err = fmt.Errorf("a second execution of proposal %s failed", predecessor.ID)
 	}

@@ -103,6 +103,10 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 	if request.OldData != nil && tables.SchemaVersion < request.OldData.MinSchemaVersion {
 		return store.Update{}, execution.ErrSchemaChanged
 	}
+	variables, err := newVariableInspector(ctx, job, session, file, tables)
+	if err != nil {
+		return store.Update{}, err
+	}
 	assessor := s.newAssessor(connConfig, job.Role)
 	closeWorker, err := connectWorkerEarly(ctx, &assessor, session)
 	if err != nil {
@@ -122,6 +126,8 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 	var isShadowDeferred bool
 	rehearsed, err := runRehearsal(ctx, job, session, tables, file, rehearsal.Hooks{
 		Inspectors: []func(*rehearsal.Rehearsal) error{func(rehearsed *rehearsal.Rehearsal) error {
+			return variables.inspectVariables(ctx, rehearsed)
+		}, func(rehearsed *rehearsal.Rehearsal) error {
 			isShadowDeferred = s.canDeferShadowAssessment(rehearsed)
 			if isShadowDeferred {
 				return nil
@@ -146,6 +152,7 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 		Connect:         connectScanSession,
 		StartBesideFile: assessor.StartStaging,
 	})
+	rehearsal.SetErrorScope(ctx, session, file, tables, err)
 	_, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal && len(appliedIDs) == 0 { // A table that a predecessor creates has another OID on the primary.
 		return store.Update{ReadAccess: store.LoadReadAccess(ctx, session.GetConnection(), job.Role, objectOIDs)}, err
@@ -162,7 +169,11 @@ func (s *rehearser) rehearseInSession(ctx context.Context, request rehearsalRequ
 		announcer.offerViews(ctx, &rehearsed.Evidence, views)
 	}
 	session.RecordRehearsal(rehearsed.Evidence.Dependencies)
-	return s.buildRehearsalUpdate(ctx, job, appliedIDs, session, rehearsed, request.Branch)
+	update, err := s.buildRehearsalUpdate(ctx, job, appliedIDs, session, rehearsed, request.Branch)
+	if err == nil && variables.excludesNotifications {
+		update.Rehearsal.Report.Result.MayNotify = false
+	}
+	return update, err
 }
 
 func (s *rehearser) buildRehearsalUpdate(ctx context.Context, job store.Job, appliedIDs []string, session *execution.Session, rehearsed *rehearsal.Rehearsal, handle branch.Handle) (store.Update, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -27,10 +28,14 @@ func (s *Store) removeUnreadableErrorText(ctx context.Context, proposalID string
 	if err != nil {
 		return nil, err
 	}
+	usedOIDs := update.getReadAccess().usedOIDs
+	if failure.Scope != nil {
+		usedOIDs = failure.Scope.ObjectOIDs
+	}
 	var table, sources string
 	err = s.pool.QueryRow(ctx, `
-		SELECT coalesce(pgland.find_unreadable_error_source($1, $2, $3, $4), ''), coalesce(string_agg(prosrc, ' '), '') FROM pg_catalog.pg_proc WHERE oid = ANY ($3)`,
-		proposalID, refusal.Table, functionOIDs, update.getReadAccess().usedOIDs).Scan(&table, &sources)
+		SELECT coalesce(pgland.find_unreadable_error_source($1, $2, $3, $4, $5), ''), coalesce(string_agg(prosrc, ' '), '') FROM pg_catalog.pg_proc WHERE oid = ANY ($3)`,
+		proposalID, refusal.Table, functionOIDs, usedOIDs, failure.Scope != nil).Scan(&table, &sources)
 	if err != nil {
 		return nil, fmt.Errorf("find the tables that an error can quote: %w", err)
 	}
@@ -63,14 +68,21 @@ func (s *Store) removeUnreadableErrorText(ctx context.Context, proposalID string
 // That can have row values, so it is not sent to the database, which may log parameters.
 func (s *Store) listPrivilegedFunctions(ctx context.Context, errorContext string) (oids []uint32, err error) {
 	rows, _ := s.pool.Query(ctx, `
-		SELECT p.oid, proname::text FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+		SELECT p.oid, proname::text, lanname IN ('sql', 'plpgsql') AND strpos(nspname || proname, chr(10)) = 0
+		FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace JOIN pg_catalog.pg_language l ON l.oid = prolang
 		WHERE p.oid >= 16384 AND (prosecdef OR prorettype = 'pg_catalog.trigger'::pg_catalog.regtype) AND pgland.is_user_schema(nspname)`)
 	var oid uint32
 	var name string
 	isTruncated := strings.HasSuffix(errorContext, "...")
-	_, err = pgx.ForEachRow(rows, []any{&oid, &name}, func() error {
+	var hasFrameLine bool
+	frameLines := selectFrameLines(errorContext)
+	_, err = pgx.ForEachRow(rows, []any{&oid, &name, &hasFrameLine}, func() error {
+		searched := errorContext
+		if hasFrameLine {
+			searched = frameLines
+		}
 		spellings := []string{name + "(", name + `"`, strings.ReplaceAll(name, `"`, `""`) + `"`}
-		if isTruncated || slices.ContainsFunc(spellings, func(spelling string) bool { return strings.Contains(errorContext, spelling) }) {
+		if isTruncated || slices.ContainsFunc(spellings, func(spelling string) bool { return strings.Contains(searched, spelling) }) {
 			oids = append(oids, oid)
 		}
 		return nil
@@ -79,4 +91,17 @@ func (s *Store) listPrivilegedFunctions(ctx context.Context, errorContext string
 		return nil, fmt.Errorf("list the functions in the context of an error: %w", err)
 	}
 	return oids, nil
+}
+
+// blockFramePattern matches the last line of the context of an error in a DO block, if the server's messages are in English.
+var blockFramePattern = regexp.MustCompile(`(?:^|\n)PL/pgSQL function inline_code_block line [0-9]+ (?:at|during) [A-Za-z ]+$`)
+
+// selectFrameLines returns the lines of errorContext that can name a running function in SQL or PL/pgSQL. The others only quote statements.
+// It returns all lines unless the context is that of a DO block.
+func selectFrameLines(errorContext string) string {
+	if !blockFramePattern.MatchString(errorContext) {
+		return errorContext
+	}
+	lines := slices.DeleteFunc(strings.Split(errorContext, "\n"), func(line string) bool { return !strings.Contains(line, "SQL function ") })
+	return strings.Join(lines, "\n")
 }

@@ -43,6 +43,8 @@ type Request struct {
 	ViewMaintainer *ViewMaintainer
 	// VerifyDefinitions, if set, is called in each attempt's session after its catalog is bound. An error ends the attempt.
 	VerifyDefinitions func(context.Context, catalog.Querier) error
+	// CheckNotificationPolicy, if set, returns a *model.Refusal if the proposal may not send notifications.
+	CheckNotificationPolicy func(context.Context) error
 	// VerifyInFence, if set, is called while the gate is closed. An error ends
 	// the attempt.
 	VerifyInFence func(context.Context) error
@@ -140,6 +142,10 @@ func (l *Landing) bindProgram(ctx context.Context) error {
 	}
 	evidence := l.request.Evidence
 	tables, err := l.lander.getCatalog(ctx, l.request.Role, l.outdatedCatalog, evidence)
+	if err != nil {
+		return err
+	}
+	err = l.verifyNotifications(ctx, tables)
 	if err != nil {
 		return err
 	}

@@ -229,7 +229,8 @@ func (w *stepWorker) attemptStep(ctx context.Context) error {
 		failpoint.Inject("schema_step_after_builds")
 	}
 	return w.runFence(ctx, w.Step.Commit, true, func(ctx context.Context) error {
-		return cmp.Or(verifyDependencies(ctx, w.session, w.Step), builds.verifyBuilds(ctx, w.Step))
+		return cmp.Or(verifyDependencies(ctx, w.session, w.Step), builds.verifyBuilds(ctx, w.Step),
+			verifyChangedObjects(ctx, w.session.GetConnection(), w.session.secret, w.ProposalID, w.Step.Changed))
 	})
 }
 

@@ -120,7 +120,12 @@ func (r *Rehearser) applyGroup(ctx context.Context, current *session, statements
 	if err != nil {
 		return nil, err
 	}
+	changed, err := r.trackChangedObjects(ctx, current, observations)
+	if err != nil {
+		return nil, err
+	}
 	for index := range steps {
+		steps[index].Changed = changed
 		err = r.applyStep(ctx, current, &steps[index])
 		if err != nil {
 			return nil, explainArrangement(translateError(err, steps[index].Line, "the step to "+steps[index].Description), steps)
@@ -211,11 +216,7 @@ func (r *Rehearser) trackTables(ctx context.Context, current *session, observati
 
 // addTableNames adds to names those of the tables with oids, or of their roots, and of the tables from which they inherit.
 func addTableNames(ctx context.Context, current *session, names []string, oids []uint32) ([]string, error) {
-	return queryCatalogValue[[]string](ctx, current, `
-		WITH RECURSIVE changed (oid) AS (SELECT unnest($1::oid[]) UNION SELECT inhparent FROM changed JOIN pg_inherits ON inhrelid = changed.oid)
-		SELECT ARRAY(SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-		  WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_partition_root(oid), oid) FROM changed)
-		  UNION SELECT unnest($2::text[]) ORDER BY 1)`, oids, names)
+	return queryCatalogValue[[]string](ctx, current, `SELECT ARRAY(SELECT DISTINCT unnest(pgland.list_counted_names($1) || $2::text[]) ORDER BY 1)`, oids, names)
 }
 
 // observeGroup executes statements as written in one transaction, plans each, and rolls back.

@@ -67,31 +67,54 @@ func (p *fileParser) translateResults(statement fileStatement) (block string, us
 		return "", false
 	}
 	end := statement.start + len(statement.sql)
-	var pieces []string
+	var texts []string
+	var references []resultReference
 	position := statement.start
 	p.results.references = slices.DeleteFunc(p.results.references, func(reference resultReference) bool {
 		if reference.start < statement.start || reference.start >= end {
 			return false
 		}
-		pieces = append(pieces, syntax.QuoteLiteral(statement.sql[position-statement.start:reference.start-statement.start]), reference.formatValue())
+		texts = append(texts, statement.sql[position-statement.start:reference.start-statement.start])
+		references = append(references, reference)
 		position = reference.end
 		return true
 	})
-	pieces = append(pieces, syntax.QuoteLiteral(statement.sql[position-statement.start:]))
-	body := "BEGIN EXECUTE pg_catalog.array_to_string(ARRAY[" + strings.Join(pieces, ", ") + "], '')"
-	variables := p.takeAssignment(end)
-	if len(pieces) == 1 && variables == nil {
+	translated := resultStatement{texts: append(texts, statement.sql[position-statement.start:]), references: references, variables: p.takeAssignment(end)}
+	if references == nil && translated.variables == nil {
 		return "", false
 	}
-	if variables != nil {
+	block = translated.formatBlock("", resultReference.formatValue)
+	if p.file.resultStatements == nil {
+		p.file.resultStatements = map[string]resultStatement{}
+	}
+	p.file.resultStatements[block] = translated
+	return block, true
+}
+
+// resultStatement is a statement that assigns or uses a variable of \gset.
+type resultStatement struct {
+	// texts has the SQL before each of references, and that after the last.
+	texts      []string
+	references []resultReference
+	variables  []psql.ResultVariable
+}
+
+// formatBlock returns the DO block that runs prologue, and then s.
+func (s resultStatement) formatBlock(prologue string, formatValue func(resultReference) string) string {
+	pieces := []string{syntax.QuoteLiteral(s.texts[0])}
+	for index, reference := range s.references {
+		pieces = append(pieces, formatValue(reference), syntax.QuoteLiteral(s.texts[index+1]))
+	}
+	body := "BEGIN " + prologue + "EXECUTE pg_catalog.array_to_string(ARRAY[" + strings.Join(pieces, ", ") + "], '')"
+	if s.variables != nil {
 		body = "DECLARE result record; " + body + " INTO STRICT result"
 	}
-	for _, variable := range variables {
+	for _, variable := range s.variables {
 		// concat uses the type's output function. The prefix tells an empty text from NULL, which unsets the variable.
 		body += fmt.Sprintf("; PERFORM pg_catalog.set_config('psql.variable_%d', CASE pg_catalog.num_nulls(result.%[2]s) WHEN 0 THEN pg_catalog.concat('=', result.%[2]s) ELSE '' END, false)",
 			variable.Number, syntax.QuoteIdentifier(variable.Column))
 	}
-	return resultBlockPrefix + syntax.QuoteLiteral(body+"; END"), true
+	return resultBlockPrefix + syntax.QuoteLiteral(body+"; END")
 }
 
 // takeAssignment returns the variables of the \gset that ends the statement before end, or nil.

@@ -89,6 +89,9 @@ type File struct {
 	ApplicationNameLine int
 	// CreatedTableNames has the names, without a schema, of the permanent tables that the file may create.
 	CreatedTableNames []string
+
+	// resultStatements has the origin of each of Statements that translates \gset, by its SQL.
+	resultStatements map[string]resultStatement
 }
 
 // CopyTarget is the table of a COPY statement, which Statements has as an INSERT.

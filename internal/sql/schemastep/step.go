@@ -35,6 +35,8 @@ type Step struct {
 	Commit Transaction `json:"commit"`
 	// Dependencies must be unchanged when the step runs.
 	Dependencies []Dependencies `json:"dependencies,omitempty"`
+	// Changed has the objects through which the steps of its statements can affect tables that they do not alter.
+	Changed ChangedObjects `json:"changed,omitzero"`
 
 	effect effect
 }
@@ -44,6 +46,13 @@ type Dependencies struct {
 	Names         []string `json:"names"`
 	CompleteNames []string `json:"complete_names,omitempty"`
 	Objects       []string `json:"objects"`
+}
+
+// ChangedObjects is [IndirectChanges] in a form that does not depend on OIDs. It has the arguments of pgland.list_affected_tables.
+type ChangedObjects struct {
+	// Identities has the result of pg_identify_object for each function, type and view that existed before.
+	Identities []string `json:"identities,omitempty"`
+	Names      []string `json:"names,omitempty"`
 }
 
 // LockMode is a mode of LOCK TABLE.

@@ -87,3 +87,57 @@ BEGIN
   END LOOP;
   RETURN ARRAY(SELECT description FROM unnest(descriptions[2:]) description ORDER BY description COLLATE "C");
 END $$;
+
+CREATE OR REPLACE FUNCTION pgland.list_named_objects(names name[]) RETURNS TABLE (class_oid oid, object_oid oid, identity text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+BEGIN
+  RETURN QUERY SELECT catalog_oid, oid, pgland.escape_text(concat(catalog_oid::regclass, ' ', (pg_identify_object(catalog_oid, oid, 0)).identity)) FROM (
+    SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (names)
+    UNION ALL SELECT tableoid, oid FROM pg_type WHERE typname = ANY (names)
+    UNION ALL SELECT tableoid, oid FROM pg_class WHERE relname = ANY (names) AND relkind = 'v') objects (catalog_oid, oid);
+END $$;
+
+-- Returns the names under which policies count table_oids: those of their roots, and of the tables from which they inherit.
+CREATE OR REPLACE FUNCTION pgland.list_counted_names(table_oids oid[]) RETURNS text[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE changed (oid) AS (SELECT unnest(table_oids) UNION SELECT inhparent FROM changed JOIN pg_inherits ON inhrelid = changed.oid)
+    SELECT pgland.format_table_name(nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p') AND c.oid IN (SELECT coalesce(pg_partition_root(oid), oid) FROM changed));
+END $$;
+
+-- list_dependent_tables for the objects with the given results of list_named_objects.
+CREATE OR REPLACE FUNCTION pgland.list_affected_tables(identities text[], names name[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT pgland.list_dependent_tables(array_agg(object_oid) FILTER (WHERE class_oid = 'pg_proc'::regclass),
+      array_agg(object_oid) FILTER (WHERE class_oid = 'pg_type'::regclass), array_agg(object_oid) FILTER (WHERE class_oid = 'pg_class'::regclass), names)
+    FROM pgland.list_named_objects(names) WHERE identity = ANY (identities));
+END $$;
+
+-- Returns a table of list_affected_tables that the report of a migration lacks, if that has a window, or a requirement which the
+-- migration does not match. proposal is the migration or one of its parts. Only the service role and a schema session get a result.
+CREATE OR REPLACE FUNCTION pgland.find_unreviewed_table(secret text, proposal text, identities text[], names name[]) RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  migration text := (SELECT coalesce(series_id, id) FROM pgland.proposals WHERE id = proposal);
+  reported_names text[] := ARRAY(SELECT target FROM pgland.list_rehearsed_counts(migration) WHERE kind NOT IN ('effects', 'advanced_sequence'));
+  covered_names text[];
+BEGIN
+  IF session_user <> 'pgland' THEN
+    PERFORM pgland.require_schema_secret(secret);
+  END IF;
+  covered_names := ARRAY(
+    SELECT unnest(pgland.add_current_names(tables, table_oids)) FROM pgland.approval_requirements
+    WHERE min_rows = 0 AND name NOT IN (SELECT name FROM pgland.list_matching_requirements(migration))
+    UNION SELECT unnest(pgland.add_current_names(tables, table_oids)) FROM pgland.landing_windows
+    -- A window for '*' applies already, unless another one takes its place for the reported tables.
+    WHERE EXISTS (SELECT FROM pgland.landing_windows WHERE tables <> '{*}')
+    EXCEPT SELECT unnest(reported_names));
+  IF covered_names = '{}' THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT min(name) FROM unnest(pgland.list_counted_names(pgland.list_affected_tables(identities, names))) name
+          WHERE covered_names && ARRAY[name, '*'] AND name <> ALL (reported_names));
+END $$;

@@ -2,6 +2,7 @@
 --
 --   1. A declaration is in effect only while its object has the stored OID, name and definition digest.
 --   2. A restore changes OIDs, so `pgland init` then binds each declaration to the object with its name and digest.
+--      PostgreSQL can print a definition differently once it has parsed its own output, so that form has a second digest.
 --   3. The leader clears the OID of a declaration that is no longer in effect, and step 2 skips those.
 
 -- Returns the objects of object_type that a declaration can name. It has no SET clause, so that the planner inlines it.
@@ -44,6 +45,67 @@ BEGIN
   RETURN coalesce(sha256(convert_to(definition, getdatabaseencoding())), '');
 END $$;
 
+-- True if the object has no constant whose input can run the check of a domain.
+CREATE OR REPLACE FUNCTION pgland.can_reparse_object(class_oid oid, object_oid oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN NOT EXISTS (
+  SELECT FROM pg_depend JOIN pg_type used ON used.oid = refobjid LEFT JOIN pg_type element ON element.oid = used.typelem
+  WHERE (classid, objid, refclassid) = (class_oid, object_oid, 'pg_type'::regclass) AND (used.typtype NOT IN ('b', 'e', 'd') OR element.typtype NOT IN ('b', 'e')));
+
+-- Returns what compute_definition_digest would after the restore of a dump, or NULL if that is unknown. It has the same settings.
+-- It creates the definitions again in a subtransaction that it rolls back, and the trigger on a temporary table, so that no writer waits.
+CREATE OR REPLACE FUNCTION pgland.compute_restored_digest(function_oid oid, trigger_oid oid) RETURNS bytea
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET standard_conforming_strings = on
+SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex'
+SET event_triggers = off SET check_function_bodies = off SET lock_timeout = '5s' AS $$
+DECLARE
+  copy_clause constant text := ' ON pg_temp.pgland_reparsed ';
+  called text[] := pgland.describe_called_functions(function_oid);
+  trigger_text text := pg_get_triggerdef(trigger_oid);
+  target regclass := (SELECT tgrelid FROM pg_trigger WHERE oid = trigger_oid AND tgqual IS NOT NULL AND pgland.can_reparse_object(tableoid, oid));
+  table_clause text := format(' ON %s ', target);
+  definition text;
+  digest bytea;
+BEGIN
+  FOR definition IN
+    SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid >= 16384 AND prosqlbody IS NOT NULL AND pgland.can_reparse_object(tableoid, oid)
+      AND (oid = function_oid OR EXISTS (SELECT FROM unnest(called) description WHERE starts_with(description, oid::regprocedure || ' ')))
+  LOOP
+    EXECUTE definition;
+  END LOOP;
+  IF target IS NOT NULL THEN
+    BEGIN
+      EXECUTE format('CREATE TEMPORARY TABLE pgland_reparsed (LIKE %s)', target);
+      EXECUTE overlay(trigger_text PLACING copy_clause FROM strpos(trigger_text, table_clause) FOR length(table_clause));
+      definition := (SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = to_regclass('pg_temp.pgland_reparsed'));
+      trigger_text := left(trigger_text, strpos(trigger_text, table_clause) - 1) || table_clause
+        || substr(definition, strpos(trigger_text, table_clause) + length(copy_clause));
+    EXCEPTION WHEN undefined_function THEN
+      NULL; -- The condition passes a whole row to a function.
+    END;
+  END IF;
+  digest := sha256(convert_to(ROW(pg_get_functiondef(function_oid), trigger_text, pgland.describe_called_functions(function_oid))::text, getdatabaseencoding()));
+  RAISE 'roll back';
+EXCEPTION WHEN OTHERS THEN
+  RETURN digest;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgland.set_restored_digest() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  trigger_oid oid := CASE NEW.object_type WHEN 'trigger' THEN NEW.object_oid END;
+  function_oid oid := (SELECT o.function_oid FROM pgland.list_declarable_objects(NEW.object_type) o WHERE o.object_oid = NEW.object_oid);
+  digest bytea;
+BEGIN
+  -- The definition must be the declared one before and after.
+  IF pgland.compute_definition_digest(function_oid, trigger_oid) = NEW.definition_digest THEN
+    digest := pgland.compute_restored_digest(function_oid, trigger_oid);
+  END IF;
+  NEW.restored_digest := CASE WHEN pgland.compute_definition_digest(function_oid, trigger_oid) = NEW.definition_digest THEN digest END;
+  RETURN NEW;
+END $$;
+
+CREATE TRIGGER set_restored_digest BEFORE INSERT OR UPDATE OF definition_digest ON pgland.declarations FOR EACH ROW
+  WHEN (NEW.definition_digest <> '' AND NEW.object_oid IS NOT NULL) EXECUTE FUNCTION pgland.set_restored_digest();
+
 -- Returns the declarations that are in effect. Every role can call it, because it returns only names from the catalog.
 -- only_kind and only_oid, unless they have their defaults, save the computation of other declarations' digests.
 CREATE OR REPLACE FUNCTION pgland.list_declarations(only_kind text DEFAULT '', only_oid oid DEFAULT 0)
@@ -56,7 +118,7 @@ BEGIN
       FROM pgland.declarations d, LATERAL (
         SELECT * FROM pgland.list_declarable_objects(d.object_type) c WHERE c.object_oid = d.object_oid AND c.column_number = d.column_number OFFSET 0) o
       WHERE only_kind IN ('', d.kind) AND only_oid IN (0, d.object_oid) AND o.object_name = d.object_name
-        AND pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END) = d.definition_digest;
+        AND pgland.compute_definition_digest(o.function_oid, CASE d.object_type WHEN 'trigger' THEN o.object_oid END) IN (d.definition_digest, d.restored_digest);
   END IF;
 END $$;
 

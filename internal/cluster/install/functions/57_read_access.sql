@@ -100,7 +100,8 @@ END $$;
 -- Returns a table that the role of proposal cannot read in full, and whose values an error can quote, or NULL. error_table is the
 -- schema and name in the error. function_oids has the trigger functions and SECURITY DEFINER functions in its context: the first kind
 -- sees its table's rows, and the second what its owner, or that of any other such function that the proposal can call, can read. object_oids is that of add_read_access.
-CREATE OR REPLACE FUNCTION pgland.find_unreadable_error_source(proposal text, error_table text, function_oids oid[], object_oids oid[]) RETURNS text
+-- With is_complete it has every object of the failed execution, so those of the stored rehearsals do not count.
+CREATE OR REPLACE FUNCTION pgland.find_unreadable_error_source(proposal text, error_table text, function_oids oid[], object_oids oid[], is_complete boolean) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   role_oid oid;
@@ -110,8 +111,12 @@ DECLARE
 BEGIN
   SELECT to_regrole(quote_ident(role_name)), coalesce(series_id, id), object_oids IS NULL OR rehearsal_count = 0 AND object_oids = '{}'
   INTO role_oid, owner_id, is_any_used FROM pgland.proposals WHERE id = proposal;
-  is_any_used := is_any_used OR EXISTS (SELECT FROM pgland.proposal_read_access WHERE proposal_id = owner_id AND used_oids IS NULL);
-  object_oids := object_oids || ARRAY(SELECT unnest(used_oids) FROM pgland.proposal_read_access WHERE proposal_id = owner_id);
+  IF is_complete THEN
+    is_any_used := object_oids IS NULL;
+  ELSE
+    is_any_used := is_any_used OR EXISTS (SELECT FROM pgland.proposal_read_access WHERE proposal_id = owner_id AND used_oids IS NULL);
+    object_oids := object_oids || ARRAY(SELECT unnest(used_oids) FROM pgland.proposal_read_access WHERE proposal_id = owner_id);
+  END IF;
   IF EXISTS (SELECT FROM pg_proc WHERE oid = ANY (function_oids) AND prosecdef) THEN
     definer_owners := ARRAY(SELECT DISTINCT proowner FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
       WHERE prosecdef AND pgland.is_user_schema(nspname) AND (is_any_used OR p.oid = ANY (function_oids || object_oids)));
