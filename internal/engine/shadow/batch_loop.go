@@ -266,6 +266,9 @@ func (b *batchBlock) addUnbatchedWrite(ctx context.Context, write *unbatchedWrit
 	if write.limitedQuery == nil && !b.hasOnlyBigintVariables {
 		err = b.addOverflowGuard(ctx, target, write.keyMargin)
 	}
+	if write.isOrdered {
+		b.rowOrder = rowOrderOfQuery
+	}
 	if err == nil {
 		err = b.addDataStatement(ctx, sql)
 	}

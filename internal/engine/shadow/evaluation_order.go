@@ -88,23 +88,26 @@ func hasIntendedOrder(statement *pg.Node) (isFound bool) {
 	return isFound
 }
 
-// checkSortedModification follows the steps of an UPDATE, a DELETE or a MERGE. generations and actions are those of the statement and its triggers.
-func (p *planner) checkSortedModification(ctx context.Context, analyzed *analyzedSQL, generations []generation, actions []triggerAction) error {
+// checkSortedModification takes the generations of an UPDATE, a DELETE or a MERGE, and of its triggers.
+func (p *planner) checkSortedModification(analyzed *analyzedSQL, generations []generation) error {
 	isSorted := analyzed.hasSortedInput || p.readsSortedRows(analyzed)
-	isOrderDependent := slices.ContainsFunc(generations, func(generated generation) bool {
+	if slices.ContainsFunc(generations, func(generated generation) bool {
 		return !generated.isModificationTime && (analyzed.hasIntendedOrder || (isSorted && generated.isInUpdatedRow))
-	})
-	for index := 0; analyzed.hasIntendedOrder && index < len(actions); index++ {
-		isObserved, err := p.hasObservedColumns(ctx, actions[index])
-		if err != nil {
-			return err
-		}
-		isOrderDependent = isOrderDependent || isObserved || !actions[index].IsAdditive
-	}
-	if isOrderDependent {
-		return unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings, or write other rows, in the order of ORDER BY")
+	}) {
+		return unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings in the order of ORDER BY")
 	}
 	return nil
+}
+
+// recordRowOrder takes a write of the current statement, and updates p.rowOrder.
+func (p *planner) recordRowOrder(analyzed *analyzedSQL) {
+	switch {
+	case p.isInConsequence:
+	case analyzed.hasSortedInput || analyzed.hasWindowOrder:
+		p.rowOrder = rowOrderOfQuery
+	case slices.ContainsFunc(analyzed.ListReads(), func(read *relational.Read) bool { return p.locals[read.OID] != nil && p.locals[read.OID].isOrdered }):
+		p.rowOrder = max(p.rowOrder, rowOrderOfConstants)
+	}
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

@@ -124,3 +124,31 @@ func TestMergeWhoseActionsFireDifferentColumnTriggersIsDeclined(t *testing.T) {
 		mergeSQL + `is_active = true WHEN NOT MATCHED BY SOURCE THEN UPDATE SET is_active = false`: "",
 	})
 }
+
+func TestTriggerThatUpdatesOneRowInADefinedOrderIsDeclined(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]string{
+		"range loop":    `DO $$BEGIN FOR low IN 0..200 BY 50 LOOP UPDATE orders SET state = state + 1 WHERE id >= low AND id < low + 50; END LOOP; END$$`,
+		"sorted update": `UPDATE orders SET state = state + 1 FROM (SELECT id FROM orders ORDER BY id) sorted WHERE sorted.id = orders.id`,
+		"UNION ALL":     `INSERT INTO archived_orders SELECT * FROM orders WHERE id < 9 UNION ALL SELECT * FROM orders WHERE id >= 9`,
+	} {
+		for write, isDeclined := range map[string]bool{`UPDATE orders SET item_id = 8 WHERE id = 7`: true, `UPDATE orders SET item_id = 500 WHERE id = 7`: false} {
+			t.Run(name, func(t *testing.T) {
+				f := startScenario(t, scenario{schema: itemsSQL + `
+					CREATE TABLE orders (id int PRIMARY KEY, item_id int, state int); CREATE INDEX ON orders (item_id); CREATE TABLE archived_orders (LIKE orders INCLUDING ALL);
+					INSERT INTO orders SELECT i, i, i FROM generate_series(1, 200) i;
+					CREATE FUNCTION copy_state() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE items SET value = NEW.state + 1 WHERE id = NEW.item_id; RETURN NULL; END';
+					CREATE TRIGGER copy_state AFTER UPDATE OF state ON orders FOR EACH ROW EXECUTE FUNCTION copy_state();
+					CREATE TRIGGER copy_state AFTER INSERT ON archived_orders FOR EACH ROW EXECUTE FUNCTION copy_state();`})
+				current := f.stage(f.submit("-- pgland:overwrite items.value\n" + change))
+				f.write(write)
+				_, err := f.finish(current)
+				if isDeclined {
+					require.ErrorContains(t, err, "several times")
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}

@@ -101,6 +101,8 @@ type planner struct {
 	inlinedFunctionOIDs []uint32
 	// lateReadOIDs are those that PostgreSQL can read after a cascade or a trigger action of that statement.
 	lateReadOIDs []uint32
+	// rowOrder describes the rows that the current statement writes.
+	rowOrder rowOrder
 	// isInConsequence is true while its cascades and trigger actions are added.
 	isInConsequence bool
 }

@@ -150,6 +150,7 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	if isNested {
 		return nil
 	}
+	p.rowOrder = rowOrderNone
 	p.functionTableOIDs = append(p.functionTableOIDs, p.lateReadOIDs...)
 	p.lateReadOIDs = nil
 	return p.checkFunctionTables()

@@ -15,6 +15,38 @@ import (
 // PostgreSQL runs cascades and triggers row by row. Staging runs a statement's cascades first, and
 // then each trigger action for all rows. This file declines the changes for which that can matter.
 
+// rowOrder says from what a statement's rows can have an order.
+type rowOrder int
+
+const (
+	rowOrderNone rowOrder = iota
+	// rowOrderOfConstants is that of VALUES or of the data of COPY.
+	rowOrderOfConstants
+	// rowOrderOfQuery is that of ORDER BY, a window, UNION ALL, earlier statements or a loop's batches.
+	rowOrderOfQuery
+)
+
+// addCallOrderGuard declines two calls of action with different values for one row, if their order is defined and can matter.
+func (p *planner) addCallOrderGuard(ctx context.Context, action triggerAction) error {
+	update := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true}).GetUpdateStmt()
+	if p.rowOrder == rowOrderNone || update == nil || len(action.Fields) == 0 || len(action.Target.Key) == 0 {
+		return nil
+	}
+	isObserved, err := p.hasObservedColumns(ctx, action)
+	if err != nil || (action.IsAdditive && (!isObserved || p.rowOrder == rowOrderOfConstants)) {
+		return err
+	}
+	var parts printer
+	alias := getAlias(update.Relation)
+	sql := fmt.Sprintf(`SELECT FROM %s %s, %s WHERE %s GROUP BY %s HAVING pg_catalog.count(DISTINCT ROW(%s)::pg_catalog.text) OPERATOR(pg_catalog.>) 1`,
+		action.Target.QualifiedName, syntax.QuoteIdentifier(alias), action.calls.QualifiedName, parts.formatExpression(update.WhereClause),
+		joinColumns(alias, action.Target.Key), joinColumns(action.calls.Name, action.calls.ListColumnNames()))
+	if parts.err != nil {
+		return parts.err
+	}
+	return p.addGuard(ctx, guard{sql, newDeclination("a trigger updates one row of %s several times, and the result can depend on the order of its rows", action.Target.QualifiedName)})
+}
+
 // isOrderDependent must be called after the cascades of action.position are added, and before its actions are.
 func (p *planner) isOrderDependent(action triggerAction) bool {
 	isWrittenSince := func(position int, root *catalog.Table) bool {

@@ -206,6 +206,9 @@ func (p *planner) addTriggerActions(ctx context.Context, position int) error {
 			return unsupported.New(unsupported.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
 		}
 		err := p.addInterleavingGuards(ctx, action, actions[:index])
+		if err == nil {
+			err = p.addCallOrderGuard(ctx, action)
+		}
 		if err != nil {
 			return err
 		}

@@ -89,7 +89,7 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 		added.returned.hasIntendedOrder = true
 	}
 	earlierGenerationCount := len(p.generations)
-	earlierActionCount := len(p.triggerActions)
+	p.recordRowOrder(analyzed)
 	placements, err := p.place(ctx, analyzed)
 	for index := 0; err == nil && index < len(placements); index++ {
 		placed := placedWrite{placement: placements[index], write: added, target: target, isOnlyPlacement: len(placements) == 1}
@@ -98,7 +98,7 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	if err != nil {
 		return err
 	}
-	return p.checkSortedModification(ctx, analyzed, p.generations[earlierGenerationCount:], p.triggerActions[earlierActionCount:])
+	return p.checkSortedModification(analyzed, p.generations[earlierGenerationCount:])
 }
 
 func (p *planner) analyzeNode(ctx context.Context, node *pg.Node) (*analyzedSQL, error) {
