@@ -40,3 +40,13 @@ func TestChangeCanReadCopyDataOnShadowTables(t *testing.T) {
 		}
 	}
 }
+
+func TestInsertThatJoinsCopyDataToAnUpdatedTableIsRepairedByKey(t *testing.T) {
+	f := startScenario(t, scenario{schema: itemsSQL + `CREATE TABLE entries (item_id int PRIMARY KEY, previous_value bigint);`})
+	current := f.stage(f.submit("CREATE TEMP TABLE credits (item_id int, amount int);\nCOPY credits FROM STDIN (FORMAT csv);\n7,1\n8,2\n\\.\n" +
+		`INSERT INTO entries SELECT id, value FROM credits JOIN items ON id = item_id; UPDATE items SET value = value + amount FROM credits WHERE id = item_id`))
+	f.write(`UPDATE items SET value = 100 WHERE id = 7`)
+	f.requireLanded(current)
+	assert.Equal(t, "100", f.queryText(`SELECT previous_value FROM entries WHERE item_id = 7`))
+	assert.Equal(t, "1", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`), "staging started again")
+}

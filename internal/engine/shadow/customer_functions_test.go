@@ -114,12 +114,58 @@ func TestQueryOfACompiledFunctionInALoopKeepsItsSnapshot(t *testing.T) {
 	assert.Equal(t, "1\n", output.String())
 }
 
+func TestCompiledFunctionBehindAViewKeepsItsSnapshot(t *testing.T) {
+	const querySQL = `SELECT query_to_xml('SELECT points FROM accounts WHERE id = ' || id, true, true, '')::text FROM (SELECT 1 AS id, pg_advisory_xact_lock_shared(1) OFFSET 0) paused`
+	f := newFixture(t, `CREATE VIEW inner_view AS `+querySQL+`; CREATE VIEW "Outer view" AS TABLE inner_view;
+		CREATE FUNCTION list_parsed() RETURNS SETOF text STABLE BEGIN ATOMIC TABLE "Outer view"; END;
+		CREATE FUNCTION list_quoted() RETURNS SETOF text LANGUAGE sql STABLE AS 'SELECT * FROM list_parsed()';`)
+	pauser := f.Connect(t)
+	sources := []string{`"Outer view"`, `list_parsed()`, `list_quoted()`}
+	readErrors := make(chan error, len(sources))
+	f.beforeSwap = func() {
+		pgtest.Execute(t, pauser, `SELECT pg_advisory_lock(1)`)
+		for _, source := range sources {
+			reader := pgtest.Connect(t, f.AppURL)
+			go func() {
+				readErrors <- sendScript(t, reader, `DO 'DECLARE seen text; BEGIN FOR seen IN SELECT * FROM `+source+` LOOP END LOOP; END'`, &strings.Builder{})
+			}()
+		}
+		f.waitUntil(`(SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory') = 3`)
+	}
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	require.NoError(t, pauser.Close(t.Context()))
+	for range sources {
+		assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(<-readErrors))
+	}
+}
+
+// fetchAcrossSwap returns the error of a call of list_accounts whose snapshot is older than the swap.
+func (f *fixture) fetchAcrossSwap() error {
+	session := pgtest.Connect(f.t, f.AppURL)
+	f.beforeSwap = func() { pgtest.Execute(f.t, session, `BEGIN; DECLARE listed CURSOR FOR SELECT list_accounts()`) }
+	f.requireLanded(f.newLanding(f.submit(addPoint)))
+	_, err := session.Exec(f.t.Context(), `FETCH listed`)
+	return err
+}
+
+func TestStableReaderOfAViewOfWholeRowsGetsARetryableError(t *testing.T) {
+	f := newFixture(t, `CREATE VIEW documents AS SELECT to_jsonb(account) AS content FROM accounts account; CREATE VIEW all_documents AS TABLE documents;
+		CREATE FUNCTION list_accounts() RETURNS json LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT json_agg(content) FROM all_documents); END'`)
+	err := f.fetchAcrossSwap()
+	assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
+}
+
+// This is expected to fail: the mirror admits the query, whose text is unknown before it runs, and that fetches the marker.
+func TestDynamicStableReaderOfWholeRowsGetsARetryableError(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION list_accounts(OUT result json) LANGUAGE plpgsql STABLE AS $$BEGIN EXECUTE format('SELECT json_agg(t) FROM %I t', lower('Accounts')) INTO result; END$$`)
+	err := f.fetchAcrossSwap()
+	require.Equal(t, pgerrcode.InternalError, sqlstate.GetCode(err), err)
+	t.Skip("expected failure: the function got XX000")
+}
+
 func TestStableReaderOfWholeRowsGetsARetryableError(t *testing.T) {
 	f := newFixture(t, `CREATE FUNCTION list_accounts() RETURNS json LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT json_agg(account) FROM accounts account); END'`)
-	session := pgtest.Connect(t, f.AppURL)
-	f.beforeSwap = func() { pgtest.Execute(t, session, `BEGIN; DECLARE listed CURSOR FOR SELECT list_accounts()`) }
-	f.requireLanded(f.newLanding(f.submit(addPoint)))
-	_, err := session.Exec(t.Context(), `FETCH listed`)
+	err := f.fetchAcrossSwap()
 	assert.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(err), err)
 }
 

@@ -30,6 +30,17 @@ const volatileReadersSQL = `
 	  SELECT points AS "copy" FROM accounts /* take 'holds into account */ WHERE id = 1 -- into$$;
 	CREATE FUNCTION read_nested_dynamic(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
 	  FOR seen IN SELECT id FROM customers WHERE id < 3 LOOP FOR seen IN EXECUTE '` + readPointsSQL + `' LOOP END LOOP; END LOOP; END$$;
+	CREATE VIEW first_customers AS SELECT id FROM customers WHERE id < 3;
+	CREATE FUNCTION list_first_customers() RETURNS SETOF int LANGUAGE sql STABLE AS 'TABLE first_customers';
+	CREATE FUNCTION read_under_view(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
+	  FOR seen IN TABLE first_customers LOOP FOR seen IN EXECUTE '` + readPointsSQL + `' LOOP END LOOP; END LOOP; END$$;
+	CREATE FUNCTION read_under_function(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
+	  FOR seen IN SELECT * FROM list_first_customers() LOOP FOR seen IN ` + readPointsSQL + ` -- comment
+	  LOOP END LOOP; END LOOP; END$$;
+	CREATE FUNCTION read_backslash() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT points FROM accounts WHERE id = 1 AND status !~ '^into\d'); END$$;
+	CREATE FUNCTION read_dollar_quoted(int) RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT points FROM accounts WHERE id = $1 AND status <> $a$it's into$a$); END$$;
+	CREATE FUNCTION store_backslash() RETURNS void LANGUAGE sql AS $$SELECT E'\'' AS a INTO TEMP stored FROM open_accounts WHERE E'\'' <> ''$$;
+	CREATE FUNCTION store_dollar_name() RETURNS void LANGUAGE sql AS $$SELECT 1 AS a$b$ INTO TEMP stored FROM open_accounts AS c$b$ $$;
 	CREATE FUNCTION store_nested_comment() RETURNS void LANGUAGE sql AS $$SELECT id /* /* */ ' */ INTO TEMP stored FROM open_accounts /* ' */$$;
 	CREATE FUNCTION store_dollar_quoted() RETURNS void LANGUAGE sql AS $$SELECT $a$'$a$ AS a INTO TEMP stored FROM open_accounts WHERE $a$'$a$ <> ''$$;
 	CREATE FUNCTION store_quoted() RETURNS void LANGUAGE sql AS $$SELECT id AS "a'b" INTO TEMP stored FROM open_accounts AS "c'd"$$;
@@ -63,6 +74,12 @@ func TestGuardFailsOnlyStatementsThatKeepTheirSnapshot(t *testing.T) {
 		`SELECT read_literal()`:         "1",
 		`SELECT read_commented()`:       "1",
 		`SELECT read_nested_dynamic()`:  "1",
+		`SELECT read_under_view()`:      "1",
+		`SELECT read_under_function()`:  "1",
+		`SELECT read_backslash()`:       "1",
+		`SELECT read_dollar_quoted(1)`:  "1",
+		`SELECT store_backslash()`:      failure,
+		`SELECT store_dollar_name()`:    failure,
 		`SELECT store_nested_comment()`: failure,
 		`SELECT store_dollar_quoted()`:  failure,
 		`SELECT store_quoted()`:         failure,

@@ -70,6 +70,8 @@ type snapshotReader struct {
 	Definition string
 	// MayCatchGuardError is true if it names the table, and may have a handler that matches SQLSTATE 40001.
 	MayCatchGuardError bool
+	// NamesWholeRowView is true if it names a view, or a table with a policy, that uses the table's row as one value.
+	NamesWholeRowView bool
 }
 
 func listSnapshotReaders(ctx context.Context, connection *pgx.Conn, leafOIDs []uint32) ([]snapshotReader, error) {
@@ -91,6 +93,9 @@ func (p *planner) checkSnapshotReaders(ctx context.Context) error {
 
 // readsWholeRows is true if r uses a relation's row as one value, which fetches the marker of an old snapshot.
 func (r snapshotReader) readsWholeRows() bool {
+	if r.NamesWholeRowView {
+		return true
+	}
 	statements, err := syntax.Parse(r.Definition)
 	if err != nil {
 		return false

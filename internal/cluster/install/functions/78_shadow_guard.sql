@@ -9,7 +9,7 @@ CREATE OR REPLACE FUNCTION pgland_shadow.list_words(source text) RETURNS text[] 
 RETURN array_remove(string_to_array(translate(lower(source COLLATE "C"), E'\t\n\r\f\x0b!"#$%&''()*+,-./:;<=>?@[\\]^`{|}~', repeat(' ', 36)), ' '), '');
 
 -- Returns source without its string literals, quoted identifiers and comments. It returns all of source if a backslash
--- or a dollar quote could hide a delimiter, if one is not closed, or if it has very many.
+-- could hide a delimiter, if a dollar sign follows a word, if one is not closed, or if it has very many.
 CREATE OR REPLACE FUNCTION pgland_shadow.remove_literals(source text) RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   max_token_count constant integer := 1000;
@@ -24,34 +24,63 @@ BEGIN
     RETURN source;
   END IF;
   FOR token_count IN 1..max_token_count LOOP
-    start := least(nullif(strpos(rest, ''''), 0), nullif(strpos(rest, '"'), 0), nullif(strpos(rest, '--'), 0), nullif(strpos(rest, '/*'), 0));
-    kept := kept || coalesce(left(rest, start - 1), rest) || ' ';
-    EXIT WHEN start IS NULL;
-    delimiter := CASE substr(rest, start, 1) WHEN '-' THEN E'\n' WHEN '/' THEN '*/' ELSE substr(rest, start, 1) END;
-    rest := substr(rest, start + CASE delimiter WHEN '*/' THEN 2 ELSE 1 END);
+    start := least(nullif(strpos(rest, ''''), 0), nullif(strpos(rest, '"'), 0), nullif(strpos(rest, '--'), 0), nullif(strpos(rest, '/*'), 0), nullif(strpos(rest, '$'), 0));
+    kept := kept || coalesce(left(rest, start - 1), rest);
+    IF start IS NULL THEN
+      RETURN kept;
+    END IF;
+    rest := substr(rest, start);
+    delimiter := CASE left(rest, 1) WHEN '-' THEN E'\n' WHEN '/' THEN '*/' WHEN '$' THEN '$' || split_part(rest, '$', 2) || '$' ELSE left(rest, 1) END;
+    IF left(rest, 1) = '$' AND substr(rest, 2, 1) BETWEEN '0' AND '9' THEN
+      kept := kept || ' '; -- This is a parameter.
+      rest := substr(rest, 2);
+      CONTINUE;
+    ELSIF left(rest, 1) = '$' AND (pgland_shadow.list_words(right(kept, 1)) <> '{}' OR translate(lower(delimiter COLLATE "C"), '$_0123456789abcdefghijklmnopqrstuvwxyz', '') <> '') THEN
+      RETURN source;
+    END IF;
+    kept := kept || ' ';
+    rest := substr(rest, 1 + length(delimiter));
     length := CASE delimiter WHEN E'\n' THEN strpos(translate(rest, E'\r', E'\n') || E'\n', E'\n') ELSE strpos(rest, delimiter) END;
     -- Comments can be nested.
-    IF length = 0 OR strpos(left(rest, length), CASE delimiter WHEN '''' THEN E'\\' WHEN '*/' THEN '/*' END) > 0 THEN
+    IF length = 0 OR strpos(left(rest, length), CASE delimiter WHEN '''' THEN E'\\''' WHEN '*/' THEN '/*' END) > 0 THEN
       RETURN source;
     END IF;
     rest := substr(rest, length + length(delimiter));
   END LOOP;
-  RETURN CASE WHEN start IS NULL AND strpos(replace(translate(kept, '123456789', '000000000'), '$0', ''), '$') = 0 THEN kept ELSE source END;
+  RETURN source;
 END $$;
 
--- False if no query of the session's open cursors names a function that could run SQL without a frame in the error context, or a view.
+-- False if no query of the session's open cursors names a function that could run SQL without a frame in the error context.
+-- That includes the queries of the views and the SQL functions that they name, because those can be inlined.
 CREATE OR REPLACE FUNCTION pgland_shadow.may_fetch_from_compiled_function() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own_schemas oid[] := ARRAY['pgland'::regnamespace, 'pgland_shadow'::regnamespace];
   words text[] := (SELECT pgland_shadow.list_words(string_agg(statement, ' ')) FROM pg_cursor() WHERE name <> '');
+  reached_words text[];
+  has_compiled_function boolean;
 BEGIN
-  -- A SQL function can be inlined.
-  RETURN words IS NOT NULL AND (
-    EXISTS (SELECT FROM unnest(words) word WHERE strpos(word, '_to_xml') > 0 OR word IN ('ts_stat', 'ts_rewrite'))
-    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND NOT lanispl
-               AND pronamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(proname))
-    OR EXISTS (SELECT FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class WHERE r.oid >= 16384
-               AND relnamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(relname)));
+  WHILE words IS NOT NULL LOOP
+    IF EXISTS (SELECT FROM unnest(words) word WHERE strpos(word, '_to_xml') > 0 OR word IN ('ts_stat', 'ts_rewrite')) THEN
+      RETURN true;
+    END IF;
+    -- A parsed query has the OID of each function that it calls, and depends on its relations.
+    WITH named (class_oid, object_oid, is_compiled, source, tree) AS MATERIALIZED (
+      SELECT p.tableoid, p.oid, lanname <> 'sql', prosrc, concat(prosqlbody, proargdefaults) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND NOT lanispl AND pronamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(proname)
+      UNION ALL
+      SELECT r.tableoid, r.oid, false, '', ev_action::text FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+      WHERE r.oid >= 16384 AND relnamespace <> ALL (own_schemas) AND words @> pgland_shadow.list_words(relname))
+    SELECT bool_or(is_compiled), pgland_shadow.list_words(string_agg(concat_ws(' ', source,
+        (SELECT string_agg(relname, ' ') FROM pg_depend JOIN pg_class c ON refclassid = c.tableoid AND refobjid = c.oid WHERE classid = class_oid AND objid = object_oid),
+        (SELECT string_agg((SELECT proname FROM pg_proc WHERE oid = split_part(fields, ' ', 1)::oid), ' ')
+         FROM unnest((string_to_array(tree, ' :funcid '))[2:]) fields)), ' '))
+      INTO has_compiled_function, reached_words FROM named;
+    IF has_compiled_function THEN
+      RETURN true;
+    END IF;
+    words := CASE WHEN NOT words @> reached_words THEN words || reached_words END;
+  END LOOP;
+  RETURN false;
 END $$;
 
 -- False if the PL/pgSQL code in source has no exception handler that matches SQLSTATE 40001.
