@@ -9,6 +9,7 @@ package shadow
 //     With LIMIT, a guard requires that no row matches after the write.
 //  2. The statement reads no other row of its table, and no table that the proposal has written.
 //  3. No trigger or cascade writes that table, and no constraint is checked between the rows of two batches.
+//     Triggers read no table that it writes, and consequence_order.go applies to the cascades of all batches.
 //  4. If the batches have an order, nothing draws from a sequence or reads the clock.
 //
 // journal/batch-loops.md has the alternatives.
@@ -266,6 +267,7 @@ func (b *batchBlock) addUnbatchedWrite(ctx context.Context, write *unbatchedWrit
 	if write.limitedQuery == nil && !b.hasOnlyBigintVariables {
 		err = b.addOverflowGuard(ctx, target, write.keyMargin)
 	}
+	b.isInterleaved = true
 	if write.isOrdered {
 		b.rowOrder = rowOrderOfQuery
 	}
@@ -328,6 +330,13 @@ func (b *batchBlock) checkBatchIndependence(ctx context.Context, write *unbatche
 	if err != nil {
 		return err
 	}
+	// Names say nothing about the tables of a view, which this rejects.
+	earlierReadCount := len(b.functionTableOIDs)
+	_, err = b.listFunctionTables(ctx, traits.TableNames)
+	if err != nil {
+		return err
+	}
+	b.functionTableOIDs = b.functionTableOIDs[:earlierReadCount]
 	archive, err := b.findArchive(write)
 	if err != nil {
 		return err

@@ -101,8 +101,7 @@ type planner struct {
 	inlinedFunctionOIDs []uint32
 	// lateReadOIDs are those that PostgreSQL can read after a cascade or a trigger action of that statement.
 	lateReadOIDs []uint32
-	// rowOrder describes the rows that the current statement writes.
-	rowOrder rowOrder
+	statementOrder
 	// isInConsequence is true while its cascades and trigger actions are added.
 	isInConsequence bool
 }

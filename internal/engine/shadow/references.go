@@ -92,8 +92,9 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 		if err != nil {
 			return err
 		}
-		// PostgreSQL's order among the keys is not reproduced, so those that only check come first.
-		for _, key := range slices.Concat(slices.DeleteFunc(slices.Clone(keys), p.isCascading), slices.DeleteFunc(keys, func(key foreignKey) bool { return !p.isCascading(key) })) {
+		// PostgreSQL's order among the keys is not reproduced, so those that only check come first, and then those that lead to no further level.
+		slices.SortStableFunc(keys, func(first, second foreignKey) int { return p.rankDeletionRule(first) - p.rankDeletionRule(second) })
+		for _, key := range keys {
 			err = p.addDeletionRule(ctx, parent, key, deleted)
 			if err != nil {
 				return fmt.Errorf("it deletes rows that foreign key %s can reference, and %w", key.Name, err)
@@ -101,6 +102,16 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 		}
 	}
 	return nil
+}
+
+func (p *planner) rankDeletionRule(key foreignKey) int {
+	switch {
+	case !p.isCascading(key):
+		return 0
+	case key.OnDelete == actionSetNull:
+		return 1
+	}
+	return 2
 }
 
 // isCascading is true if the action of key is staged. Any other action must find no row.
@@ -140,7 +151,16 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 		return err
 	}
 	child := p.program.Catalog.GetTable(key.ChildOID)
+	isDeferred := key.OnDelete == actionNone && (key.IsDeferred || (key.IsDeferrable && p.defersConstraints))
+	if !isDeferred {
+		err = p.checkCascadeOrder(ctx, key, child)
+		if err != nil {
+			return err
+		}
+	}
 	if p.isCascading(key) {
+		p.cascadeLevel++
+		defer func() { p.cascadeLevel-- }()
 		sql := fmt.Sprintf(`DELETE FROM %s child USING %s parent WHERE %s`, child.QualifiedName, deleted.QualifiedName, key.Condition)
 		if key.OnDelete == actionSetNull {
 			var assignments []string
@@ -157,7 +177,7 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 	if (key.OnDelete == actionNone || key.OnDelete == actionRestrict) && p.expected.getWrites(parent.Table).Inserted == 0 {
 		added.violation = p.newReferenceViolation(child, child, description)
 	}
-	if key.OnDelete == actionNone && (key.IsDeferred || (key.IsDeferrable && p.defersConstraints)) {
+	if isDeferred {
 		p.deferredGuards = append(p.deferredGuards, added)
 		return nil
 	}

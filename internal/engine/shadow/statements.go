@@ -113,6 +113,9 @@ func (p *planner) addDataStatement(ctx context.Context, sql string) error {
 		return err
 	}
 	node, err := parseStatement(bound.SQL)
+	if err == nil {
+		err = checkUpsertTargets(node)
+	}
 	if err != nil {
 		return err
 	}
@@ -128,8 +131,12 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 		return unsupported.New("Combine similar statements into one.", "it has more than %d statements, cascades and trigger actions", maxPositions)
 	}
 	isNested := p.isInConsequence
+	if !isNested {
+		p.firstPosition = position
+	}
 	err := addWrites()
-	if isNested || slices.ContainsFunc(p.triggerActions, func(action triggerAction) bool { return action.position == position && action.isBefore }) {
+	p.isInterleaved = p.isInterleaved || slices.ContainsFunc(p.triggerActions, func(action triggerAction) bool { return action.position == position && action.isBefore })
+	if isNested || p.isInterleaved {
 		p.lateReadOIDs = append(p.lateReadOIDs, p.functionTableOIDs...)
 	}
 	if err == nil {
@@ -150,7 +157,11 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	if isNested {
 		return nil
 	}
-	p.rowOrder = rowOrderNone
+	err = p.checkActionOrder(ctx)
+	if err != nil {
+		return err
+	}
+	p.statementOrder = statementOrder{}
 	p.functionTableOIDs = append(p.functionTableOIDs, p.lateReadOIDs...)
 	p.lateReadOIDs = nil
 	return p.checkFunctionTables()

@@ -75,6 +75,8 @@ type ownWrite struct {
 	columns  []string
 	// nullColumns are those of columns that it sets to NULL.
 	nullColumns []string
+	// cascadeLevel is that of statementOrder.
+	cascadeLevel int64
 }
 
 // isModified is true if statements update or delete the table's own rows.

@@ -21,7 +21,8 @@ import (
 // values of each execution in calls. The unit of the written table then executes those.
 type triggerAction struct {
 	*routine.Action
-	calls    *table
+	calls *table
+	// isBefore is true for a BEFORE trigger, and for any trigger that an insert of one fires.
 	isBefore bool
 	position int
 }
@@ -66,11 +67,15 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		}
 		earlierReadCount := len(p.functionTableOIDs)
 		err := p.addTriggerLookups(ctx, rows, trigger, triggers)
+		wasInBeforeTrigger := p.isInBeforeTrigger
+		isBefore := wasInBeforeTrigger || trigger.IsBefore
+		p.isInBeforeTrigger = isBefore
 		for index := 0; err == nil && index < len(trigger.Inserts); index++ {
 			err = p.addTriggerInsert(ctx, rows, trigger.Inserts[index], trigger.IsDefiner, mayGenerate)
 		}
+		p.isInBeforeTrigger = wasInBeforeTrigger
 		for index := 0; err == nil && index < len(trigger.Actions); index++ {
-			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: trigger.IsBefore, position: p.getPosition()})
+			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: isBefore, position: p.getPosition()})
 		}
 		if err != nil {
 			return fmt.Errorf("it fires trigger %s on %s, and %w", trigger.Name, rows.table.QualifiedName, err)
@@ -180,7 +185,14 @@ func (p *planner) addTriggerAction(ctx context.Context, rows piece, action trigg
 			action.calls.generatedColumns = addDistinct(action.calls.generatedColumns, routine.GetFieldName(number))
 		}
 	}
-	p.triggerActions = addDistinct(p.triggerActions, action)
+	index = slices.IndexFunc(p.triggerActions, func(earlier triggerAction) bool {
+		return earlier.Name == action.Name && earlier.position == action.position
+	})
+	if index >= 0 {
+		p.triggerActions[index].isBefore = p.triggerActions[index].isBefore || action.isBefore
+	} else {
+		p.triggerActions = append(p.triggerActions, action)
+	}
 	if rows.table.isOrdered && rows.fragment != nil {
 		isObserved, err := p.hasObservedColumns(ctx, action)
 		if err != nil {
@@ -227,6 +239,7 @@ func (p *planner) addTriggerActions(ctx context.Context, position int) error {
 					newDeclination("a trigger executes an UPDATE or a DELETE on %s, which changed no row in the rehearsal", action.Target.QualifiedName))
 			}
 			p.addStep(calls.owner, stagedStep{isOmittedFromMirror: true, format: func(w workspace) string { return `DELETE FROM ` + calls.getName(w) }})
+			calls.lastPosition = p.getPosition() // A later statement must not read an export of the deleted calls.
 		}
 	}
 	return nil
@@ -240,6 +253,8 @@ func (p *planner) isActionExpected(action triggerAction) bool {
 
 func (p *planner) addTriggerWrite(ctx context.Context, action triggerAction) error {
 	node := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true})
+	defer func(level int64) { p.cascadeLevel = level }(p.cascadeLevel)
+	p.cascadeLevel = unorderedLevel
 	err := p.addAtNewPosition(ctx, analyzer.InTrigger, func() error {
 		return p.addWrite(ctx, write{node: node, isRepeated: node.GetUpdateStmt() != nil})
 	})

@@ -66,6 +66,7 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	}
 	description := describeModification(added.node, target)
 	description.position = p.getPosition()
+	description.cascadeLevel = p.cascadeLevel
 	err = p.checkModification(added, target, description)
 	if err == nil && !p.isInConsequence {
 		err = p.storeConstantQueries(ctx, added.node)

@@ -1,0 +1,105 @@
+package shadow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func formatRowTrigger(name, event, body string) string {
+	return fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN coalesce(NEW, OLD); END$$;
+		CREATE TRIGGER %[1]s %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s();`, name, body, event)
+}
+
+const (
+	billingSQL = `CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets SELECT generate_series(1, 100), 100;
+		CREATE TABLE bills (id int PRIMARY KEY, wallet_id int, is_paid bool); INSERT INTO bills SELECT id, id, false FROM wallets;
+		CREATE TABLE postings (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), wallet_id int, amount int);`
+	debitWalletSQL = `UPDATE wallets SET balance = balance - 1 WHERE id = NEW.wallet_id;`
+)
+
+// The rehearsed rows give the same result in either order, so the comparison finds none of these.
+func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
+	t.Parallel()
+	const (
+		paySQL      = `UPDATE bills SET is_paid = true`
+		payLoopSQL  = `DO $$BEGIN FOR low IN 0..100 BY 10 LOOP UPDATE bills SET is_paid = true WHERE id >= low AND id < low + 10; END LOOP; END$$`
+		postSQL     = `INSERT INTO postings (wallet_id, amount) VALUES (NEW.wallet_id, 1);`
+		requireSQL  = `IF (SELECT balance FROM wallets WHERE id = NEW.wallet_id) < 0 THEN RAISE 'overdrawn'; END IF;`
+		sumSQL      = `UPDATE wallets SET balance = (SELECT sum(amount) FROM postings WHERE wallet_id = NEW.wallet_id) WHERE id = NEW.wallet_id;`
+		countSQL    = `UPDATE wallets SET balance = (SELECT count(*) FROM bills WHERE wallet_id = NEW.wallet_id AND is_paid) WHERE id = NEW.wallet_id;`
+		purgeSQL    = `DELETE FROM users WHERE id <= 50`
+		usersSQL    = `CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users SELECT generate_series(1, 100);`
+		orderError  = "can depend on the order"
+		walletError = "reads public.wallets"
+	)
+	formatChild := func(name, definitions, values string) string {
+		return fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, %s); INSERT INTO %[1]s SELECT id, %[3]s FROM users;`, name, definitions, values)
+	}
+	formatOwned := func(name string) string {
+		return formatChild(name, `user_id int REFERENCES users ON DELETE CASCADE, wallet_id int`, `id, id`)
+	}
+	formatRecount := func(tableName string) string {
+		return formatRowTrigger("recount", "AFTER DELETE ON reviews",
+			`UPDATE wallets SET balance = (SELECT count(*) FROM `+tableName+` WHERE wallet_id = OLD.wallet_id) WHERE id = OLD.wallet_id;`)
+	}
+	for name, test := range map[string]struct{ schema, change, expectedRestriction string }{
+		"counter below a BEFORE trigger": {
+			formatRowTrigger("pay", "BEFORE UPDATE ON bills", postSQL) + formatRowTrigger("require_funds", "BEFORE INSERT ON postings", requireSQL) +
+				formatRowTrigger("debit", "AFTER INSERT ON postings", debitWalletSQL), paySQL, walletError,
+		},
+		"counter that a later batch reads": {
+			formatRowTrigger("require_funds", "BEFORE UPDATE ON bills", requireSQL) + formatRowTrigger("debit", "AFTER UPDATE ON bills", debitWalletSQL), payLoopSQL, walletError,
+		},
+		"counter in a batch loop":     {formatRowTrigger("debit", "AFTER UPDATE ON bills", debitWalletSQL), payLoopSQL, ""},
+		"sum of a trigger's rows":     {formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+sumSQL), paySQL, orderError},
+		"count of a statement's rows": {formatRowTrigger("recount", "AFTER UPDATE ON bills", countSQL), paySQL, ""},
+		"count of a batch's rows":     {formatRowTrigger("recount", "AFTER UPDATE ON bills", countSQL), payLoopSQL, orderError},
+		"count of a cascade's rows":   {usersSQL + formatOwned("reviews") + formatOwned("votes") + formatRecount("reviews"), purgeSQL, ""},
+		"count of a later cascade's rows": {
+			usersSQL + formatOwned("reviews") + formatOwned("votes") + `UPDATE votes SET wallet_id = 0;` + formatRecount("votes"), purgeSQL, orderError,
+		},
+		"SET NULL and a deeper cascade": {
+			usersSQL + formatOwned("posts") + formatChild("comments", `post_id int REFERENCES posts ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`) +
+				formatRowTrigger("record_history", "AFTER UPDATE OR DELETE ON comments", `INSERT INTO postings (wallet_id, amount) VALUES (OLD.id, OLD.author_id);`), purgeSQL, "",
+		},
+		"SET NULL and a cascade of one level": {
+			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, 101 - id`), purgeSQL, orderError,
+		},
+		"two SET NULL": {
+			usersSQL + formatChild("comments", `editor_id int REFERENCES users ON DELETE SET NULL, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`), purgeSQL, "",
+		},
+		"check above a cascade": {
+			usersSQL + formatOwned("orders") + formatChild("shipments", `order_id int REFERENCES orders ON DELETE CASCADE`, `id`) + formatOwned("addresses") +
+				formatChild("parcels", `shipment_id int REFERENCES shipments ON DELETE CASCADE, address_id int REFERENCES addresses`, `id, NULL`), purgeSQL, orderError,
+		},
+		"SET NULL between batches": {
+			`ALTER TABLE bills ADD parent_id int REFERENCES bills ON DELETE SET NULL;`,
+			`DO $$BEGIN FOR low IN 0..100 BY 10 LOOP DELETE FROM bills WHERE id >= low AND id < low + 10 AND parent_id IS NULL; END LOOP; END$$`, orderError,
+		},
+		"function that reads batches through a view": {
+			`CREATE VIEW all_bills AS TABLE bills; CREATE FUNCTION get_paid(bill int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT is_paid FROM all_bills WHERE id = bill';`,
+			`DO $$BEGIN FOR low IN 0..100 BY 10 LOOP UPDATE bills SET is_paid = NOT get_paid(wallet_id) WHERE id >= low AND id < low + 10; END LOOP; END$$`, "is a view",
+		},
+		"upsert beside a delete": {
+			"", `WITH moved AS (DELETE FROM bills RETURNING *) INSERT INTO bills SELECT -id, wallet_id FROM moved ON CONFLICT DO NOTHING`, "ON CONFLICT",
+		},
+		"delete beside an upsert": {
+			"", `WITH added AS (INSERT INTO bills SELECT -id, id FROM wallets ON CONFLICT DO NOTHING) UPDATE bills SET is_paid = true`, "ON CONFLICT",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			startScenario(t, scenario{schema: billingSQL + test.schema}).requireRestrictions(map[string]string{test.change: test.expectedRestriction})
+		})
+	}
+}
+
+func TestLaterStatementDoesNotRepeatTheTriggerUpdatesOfAnEarlierOne(t *testing.T) {
+	schemaSQL := billingSQL + `CREATE TABLE refunds (id int PRIMARY KEY, wallet_id int);` + formatRowTrigger("debit", "AFTER INSERT ON postings", debitWalletSQL)
+	f := startScenario(t, scenario{schema: schemaSQL})
+	current := f.stage(f.submit(`INSERT INTO postings (wallet_id) SELECT wallet_id FROM refunds; INSERT INTO postings (wallet_id) SELECT wallet_id FROM bills`))
+	f.write(`INSERT INTO refunds VALUES (1, 5)`)
+	f.requireLanded(current)
+	assert.Equal(t, "98", f.queryText(`SELECT balance FROM wallets WHERE id = 5`))
+}
