@@ -38,7 +38,7 @@ const (
 )
 
 // stagingTriggerCondition selects the rows of pg_trigger that pgland_shadow.attach_job has moved to a table.
-const stagingTriggerCondition = `tgname ~ '^pgland_shadow_[0-9]+(_guard)?$' AND tgparentid = 0`
+const stagingTriggerCondition = `tgname ~ '^pgland_shadow_[0-9]+(_guard)?$' AND tgparentid IN (0, pg_trigger.oid)`
 
 const listStagedTablesSQL = `SELECT DISTINCT c.oid, format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
 	JOIN pg_namespace n ON n.oid = relnamespace WHERE ` + stagingTriggerCondition + ` AND nspname !~ '` + ownSchemaPattern + `'`

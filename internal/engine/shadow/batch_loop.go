@@ -268,9 +268,7 @@ func (b *batchBlock) addUnbatchedWrite(ctx context.Context, write *unbatchedWrit
 		err = b.addOverflowGuard(ctx, target, write.keyMargin)
 	}
 	b.isInterleaved = true
-	if write.isOrdered {
-		b.rowOrder = rowOrderOfQuery
-	}
+	b.hasRowOrder = write.isOrdered
 	if err == nil {
 		err = b.addDataStatement(ctx, sql)
 	}

@@ -84,7 +84,7 @@ func TestBatchLoopThatIsNotOneStatementIsARestriction(t *testing.T) {
 		`LOOP ` + increment + `id >= n AND id < n + 100; n := n + 100; EXIT WHEN NOT FOUND; END LOOP`:                                              unrecognized,
 		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND price > i; END LOOP`:                                            "read after it",
 		`FOR i IN 0..900 BY 100 LOOP ` + increment + `id >= i AND id < i + 100 AND get_total() > 0; END LOOP`:                                      "which the proposal",
-		`FOR i IN 0..9 LOOP DELETE FROM links WHERE id >= i AND id <= i; END LOOP`:                                                                 "reference rows that it deletes",
+		`FOR i IN 0..9 LOOP DELETE FROM links WHERE id >= i AND id <= i; END LOOP`:                                                                 "the order of its cascades, triggers and batches",
 		`FOR i IN 0..9 LOOP DELETE FROM audited WHERE id >= i AND id <= i; END LOOP`:                                                               "generate identifiers",
 	} {
 		declarations := `DECLARE n int := 0; high int; BEGIN `

@@ -36,7 +36,8 @@ type statementOrder struct {
 	isInterleaved bool
 	// isInBeforeTrigger is true while the inserts of a BEFORE trigger are added.
 	isInBeforeTrigger bool
-	rowOrder          rowOrder
+	// hasRowOrder is true if ORDER BY, a window, UNION ALL, earlier statements or a loop's batches can order the statement's rows.
+	hasRowOrder bool
 }
 
 // listStatementWrites returns the writes of the own rows of root by the current statement and its consequences.

@@ -99,15 +99,9 @@ func (p *planner) checkSortedModification(analyzed *analyzedSQL, generations []g
 	return nil
 }
 
-// recordRowOrder takes a write of the current statement, and updates p.rowOrder.
+// recordRowOrder takes a write of the current statement.
 func (p *planner) recordRowOrder(analyzed *analyzedSQL) {
-	switch {
-	case p.isInConsequence:
-	case analyzed.hasSortedInput || analyzed.hasWindowOrder:
-		p.rowOrder = rowOrderOfQuery
-	case slices.ContainsFunc(analyzed.ListReads(), func(read *relational.Read) bool { return p.locals[read.OID] != nil && p.locals[read.OID].isOrdered }):
-		p.rowOrder = max(p.rowOrder, rowOrderOfConstants)
-	}
+	p.hasRowOrder = p.hasRowOrder || (!p.isInConsequence && (analyzed.hasSortedInput || analyzed.hasWindowOrder))
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

@@ -125,11 +125,12 @@ func TestMergeWhoseActionsFireDifferentColumnTriggersIsDeclined(t *testing.T) {
 	})
 }
 
-func TestTriggerThatUpdatesOneRowInADefinedOrderIsDeclined(t *testing.T) {
+func TestTriggerThatUpdatesOneRowWithDifferentValuesIsDeclined(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]string{
 		"range loop":    `DO $$BEGIN FOR low IN 0..200 BY 50 LOOP UPDATE orders SET state = state + 1 WHERE id >= low AND id < low + 50; END LOOP; END$$`,
 		"sorted update": `UPDATE orders SET state = state + 1 FROM (SELECT id FROM orders ORDER BY id) sorted WHERE sorted.id = orders.id`,
+		"no order":      `UPDATE orders SET state = state + 1`,
 		"UNION ALL":     `INSERT INTO archived_orders SELECT * FROM orders WHERE id < 9 UNION ALL SELECT * FROM orders WHERE id >= 9`,
 	} {
 		for write, isDeclined := range map[string]bool{`UPDATE orders SET item_id = 8 WHERE id = 7`: true, `UPDATE orders SET item_id = 500 WHERE id = 7`: false} {
@@ -151,4 +152,14 @@ func TestTriggerThatUpdatesOneRowInADefinedOrderIsDeclined(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCommutativeTriggerUpdatesOfOneRowAreStaged(t *testing.T) {
+	f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD last_bill_id int, ADD updated_at timestamptz; UPDATE bills SET wallet_id = 1 + id % 7;` +
+		formatRowTrigger("debit", "AFTER UPDATE ON bills",
+			`UPDATE wallets SET balance = balance - NEW.id, last_bill_id = greatest(last_bill_id, NEW.id), updated_at = now() WHERE id = NEW.wallet_id;`)})
+	f.requireRestrictions(map[string]string{
+		`UPDATE bills SET is_paid = true`: "",
+		`UPDATE bills SET is_paid = true FROM (SELECT id FROM bills ORDER BY id DESC) sorted WHERE sorted.id = bills.id`: "",
+	})
 }

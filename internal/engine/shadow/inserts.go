@@ -87,7 +87,6 @@ func (p *planner) addConstantInsert(ctx context.Context, added write, target *ta
 	if err != nil {
 		return err
 	}
-	p.rowOrder = max(p.rowOrder, rowOrderOfConstants)
 	// A function such as generate_series returns its rows in order.
 	target.isOrdered = target.isOrdered || target.isLocal || len(added.node.GetInsertStmt().SelectStmt.GetSelectStmt().GetFromClause()) > 0
 	return p.addPlacedInsert(ctx, placed, traits, listedColumns, map[string]string{})

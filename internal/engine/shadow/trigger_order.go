@@ -15,25 +15,15 @@ import (
 // PostgreSQL runs cascades and triggers row by row. Staging runs a statement's cascades first, and
 // then each trigger action for all rows. This file declines the changes for which that can matter.
 
-// rowOrder says from what a statement's rows can have an order.
-type rowOrder int
-
-const (
-	rowOrderNone rowOrder = iota
-	// rowOrderOfConstants is that of VALUES or of the data of COPY.
-	rowOrderOfConstants
-	// rowOrderOfQuery is that of ORDER BY, a window, UNION ALL, earlier statements or a loop's batches.
-	rowOrderOfQuery
-)
-
-// addCallOrderGuard declines two calls of action with different values for one row, if their order is defined and can matter.
+// addCallOrderGuard declines two calls of action with different values for one row, unless they commute.
+// If the statement's rows have an order, nothing may read the values between two calls either.
 func (p *planner) addCallOrderGuard(ctx context.Context, action triggerAction) error {
 	update := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true}).GetUpdateStmt()
-	if p.rowOrder == rowOrderNone || update == nil || len(action.Fields) == 0 || len(action.Target.Key) == 0 {
+	if update == nil || len(action.Fields) == 0 || len(action.Target.Key) == 0 {
 		return nil
 	}
 	isObserved, err := p.hasObservedColumns(ctx, action)
-	if err != nil || (action.IsAdditive && (!isObserved || p.rowOrder == rowOrderOfConstants)) {
+	if err != nil || (action.IsCommutative && (!isObserved || !p.hasRowOrder)) {
 		return err
 	}
 	var parts printer

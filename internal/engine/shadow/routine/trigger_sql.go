@@ -39,6 +39,8 @@ type Action struct {
 	ReadTables []*catalog.Table
 	// IsAdditive is true if it only adds to exact numbers, in a row that it finds by key.
 	IsAdditive bool
+	// IsCommutative is true if each assignment adds, takes the greatest or the least value, or is the same in every call.
+	IsCommutative bool
 
 	node *pg.Node
 }
@@ -228,7 +230,22 @@ func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	action.ReadTables = tables[1:]
 	action.IsAdditive = update != nil && action.readsOnly(update.WhereClause, action.Target.Key) &&
 		!slices.ContainsFunc(update.TargetList, func(assignment *pg.Node) bool { return !action.isAddition(assignment.GetResTarget()) })
+	action.IsCommutative = !slices.ContainsFunc(update.GetTargetList(), func(node *pg.Node) bool {
+		assignment := node.GetResTarget()
+		readsColumn := syntax.Contains(assignment.Val, func(part any) bool { _, isColumn := part.(*pg.ColumnRef); return isColumn })
+		return readsColumn && !action.isAddition(assignment) && !action.isExtremum(assignment)
+	})
 	return action, nil
+}
+
+// isExtremum is true for GREATEST or LEAST of the assigned column and an expression of the fields.
+func (a *Action) isExtremum(assignment *pg.ResTarget) bool {
+	arguments := assignment.Val.GetMinMaxExpr().GetArgs()
+	if len(arguments) != 2 {
+		return false
+	}
+	qualifier, name := syntax.SplitName(arguments[0].GetColumnRef().GetFields())
+	return qualifier != a.Name && name == assignment.Name && a.readsOnly(arguments[1], nil)
 }
 
 // readsOnly reports whether expression reads nothing but fields, and the given columns of the target.
