@@ -15,7 +15,7 @@ Found by an independent model tester.
 | So did one found by a range or a list | That column was hashed | `EXISTS` gets a second lookup without it |
 | So did one whose value another deleted row had | Any written row released the value | Not if the rehearsal left a row with it |
 
-**Open.** The scripts in test/openbugs/overwrite. No fix was implemented for them. A test for a live row needs a query during the landing, and a plain insert beside hidden code cannot be told from a hidden upsert.
+**Open then,** and fixed by [another rule](searches-needed-a-case-for-each-form.md): dynamic SQL, expressions and joins. A test for a live row needs a query during the landing, and a plain insert beside hidden code cannot be told from a hidden upsert.
 A second execution for keys from the clock was rejected: it would pass every key of that index, including a deleted one.
 
 **Cost.** A partial key is listed twice, and a search with a range can have two lists. It was not measured.

@@ -159,7 +159,11 @@ func NewCheckRefusal(check proposal.Check, result model.CheckResult) *model.Refu
 
 // CheckOverwrites returns a *model.Refusal if the writes so far break the overwrite rule.
 func (o Outcome) CheckOverwrites() error {
-	return o.Overwrites.Check(func(rootOID uint32) bool { return o.IsReadable[rootOID] })
+	err := o.Overwrites.Check(func(rootOID uint32) bool { return o.IsReadable[rootOID] })
+	if err != nil {
+		return err
+	}
+	return o.Overwrites.CheckRebuiltTables(o.Result)
 }
 
 // ListDurations returns the time of each step in a landing, in the order of ListSteps.

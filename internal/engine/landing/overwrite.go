@@ -30,6 +30,14 @@ func (l *Landing) getOverwriteAnalysis(ctx context.Context, tables *catalog.Cata
 	return evidence.ReanalyzeOverwrites(ctx, session.GetConnection(), l.request.File, tables)
 }
 
+// verifyInserts sends the queries that the overwrite rule needs for inserts that the rehearsal did not make.
+func (a *attempt) verifyInserts(ctx context.Context) error {
+	if a.request.Staged != nil {
+		return a.request.Staged.VerifyInserts(ctx, a.session.GetConnection())
+	}
+	return a.transaction.GetOutcome().Overwrites.VerifySearchedRows(ctx, a.session.GetConnection())
+}
+
 // reviewOverwrite returns err, unless that is an overwrite that another attempt may
 // disprove by showing that nobody has written the row since the first rehearsal.
 func (a *attempt) reviewOverwrite(err error) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/fence"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
 
@@ -39,6 +40,8 @@ type Staged interface {
 	LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps. It may call sendBatch too.
 	QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFencedSteps func()) error
+	// VerifyInserts completes the overwrite rule for the rows of that repair.
+	VerifyInserts(ctx context.Context, querier catalog.Querier) error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.

@@ -16,7 +16,11 @@ type keyValue struct {
 }
 
 // assignedHash has the hash of a key's values, and the result of [insertedKey.hashInsertion].
-type assignedHash struct{ ofValues, ofInsertion uint64 }
+type assignedHash struct {
+	ofValues    uint64
+	ofInsertion uint64
+	leaf        *catalog.Table
+}
 
 // recordAssignedKeys takes a write that changes a row of leaf from oldValues to newValues. It ignores changes of exemptNames.
 func (r *Recorder) recordAssignedKeys(root *table, leaf *catalog.Table, oldValues, newValues []value, exemptNames []string) {
@@ -24,7 +28,7 @@ func (r *Recorder) recordAssignedKeys(root *table, leaf *catalog.Table, oldValue
 		isAssigned := slices.ContainsFunc(key.columns, func(keyColumn column) bool {
 			return oldValues[keyColumn.index] != newValues[keyColumn.index] && !slices.Contains(exemptNames, keyColumn.name)
 		})
-		if isAssigned && key.lookup == nil {
+		if isAssigned {
 			r.recordAssignedKey(root, leaf, key, newValues)
 		}
 	}
@@ -39,10 +43,10 @@ func (r *Recorder) recordAssignedKey(root *table, leaf *catalog.Table, key inser
 	case slices.ContainsFunc(values, func(cell value) bool { return cell.isNull }) || !key.mayCoverRow(root, row):
 	case r.rule.Baseline == nil:
 		if !key.isWhole && len(record.assignedHashes) < r.rule.Limits.KeyCount {
-			record.assignedHashes = append(record.assignedHashes, assignedHash{hash, key.hashInsertion(hash, row, r.clock)})
+			record.assignedHashes = append(record.assignedHashes, assignedHash{hash, key.hashInsertion(hash, leaf, row, r.clock), leaf})
 		}
-	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row, r.clock)) &&
-		!record.isReleased(key, hash) && !r.allowsKey(leaf, key):
+	case key.rehearsed.ExistingHashes.hasHash(hash) && !key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, leaf, row, r.clock)) &&
+		!record.isReleased(key, hash, leaf) && !r.allowsKey(leaf, key):
 		r.comparison.assignedKeys[keyValue{keyID{root.OID, key.format}, hash}] = &violation{
 			table: root, key: root.formatRowKey(row), columns: key.columns, current: values[0], insertion: insertionOfDeletedKey,
 		}

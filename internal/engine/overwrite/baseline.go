@@ -28,6 +28,10 @@ type TableBaseline struct {
 	HasReplacedRows bool `json:"has_replaced_rows,omitempty"`
 	// Keys has the unique keys of which the file can insert a value.
 	Keys []KeyBaseline `json:"keys,omitempty"`
+	// Searches has the rows that searches before an insert could find.
+	Searches []SearchBaseline `json:"searches,omitempty"`
+	// RebuiltRowCount is the number of deleted rows if the rehearsal also inserted rows, and no unique key says which of those replaces which.
+	RebuiltRowCount int64 `json:"rebuilt_row_count,omitempty"`
 
 	isUnknown bool
 }
@@ -149,6 +153,7 @@ func (r *Recorder) BuildBaseline() (Baseline, error) {
 	baseline := r.builder.baseline
 	emptied := r.rule.NewRecorder()
 	emptied.keyRecords = r.keyRecords
+	emptied.rehearsedRows = r.rehearsedRows
 	emptied.clock = r.clock
 	*r = *emptied
 	return baseline, nil

@@ -14,7 +14,7 @@ func canFoldKey(root *table, key insertedKey, inserts InsertAnalysis) bool {
 		definition := root.Columns[keyColumn.index]
 		return definition.IsDeterministic && (keyColumn.class != "" || definition.OutputFunction == "citextout")
 	})
-	return !key.isExact && key.lookup == nil && hasKnownEquality &&
+	return !key.isExact && hasKnownEquality &&
 		(!key.hasCustomEquality || slices.Contains(inserts.LowerCaseKeys, FormatColumnList(key.listColumnNames())))
 }
 

@@ -22,7 +22,7 @@ type InsertAnalysis struct {
 	// GeneratedColumns lists the columns to which each gives a new value, and DefaultColumns those that each leaves to their default.
 	GeneratedColumns []string `json:"generated_columns,omitempty"`
 	DefaultColumns   []string `json:"default_columns,omitempty"`
-	Lookups          []Lookup `json:"lookups,omitempty"`
+	Searches         []Search `json:"searches,omitempty"`
 	// IndexedRows has, by the result of [FormatColumnList], exactly the rows that the partial key with those columns covers. It omits a key if those are not known.
 	IndexedRows map[string]filter.Filter `json:"indexed_rows,omitempty"`
 	// ConditionColumns has the columns of the condition of each other partial key.
@@ -49,8 +49,6 @@ type KeyBaseline struct {
 	InsertedHashes hashList `json:"inserted_hashes,omitempty"`
 	// ReinsertedHashes has values that it inserted after a write of a row that had them, and that the key may not have covered.
 	ReinsertedHashes hashList `json:"reinserted_hashes,omitempty"`
-	// RetainedHashes has the values of a lookup that both a written and an unwritten row had.
-	RetainedHashes hashList `json:"retained_hashes,omitempty"`
 	// IsRead is true if the analysis shows both an insert into the table and a read of it.
 	IsRead bool `json:"is_read,omitempty"`
 	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
@@ -112,8 +110,8 @@ type insertedKey struct {
 	indexedRows *filter.Filter
 	// conditionIndexes has the positions of the columns that then decide it.
 	conditionIndexes []int
-	// lookup is nil for the key of an index.
-	lookup *Lookup
+	// isPerPartition is true if a partition has an index of its own, so that equal values in another partition do not collide.
+	isPerPartition bool
 	// rehearsed is nil if the rule has no baseline.
 	rehearsed *KeyBaseline
 }
@@ -143,9 +141,6 @@ func (k *insertedKey) hashValues(values []value) (hash uint64, canCollide bool) 
 		if isCanonical {
 			cell.text = string(canonical)
 		}
-		if k.lookup != nil {
-			cell.text = foldLookupText(cell.text)
-		}
 		encoded = appendField(encoded, cell.text)
 	}
 	return xxhash.Sum64(encoded), true
@@ -156,9 +151,9 @@ func (k *insertedKey) mayCoverRow(root *table, row []value) bool {
 	return k.indexedRows == nil || matchRow(*k.indexedRows, root.ListColumnNames, row) != filter.False
 }
 
-// hashInsertion returns the entry of [KeyBaseline.InsertedHashes] for row, whose values of k have this hash. It differs for a row outside a partial index.
+// hashInsertion returns the entry of [KeyBaseline.InsertedHashes] for row, whose values of k have this hash. It differs for a row outside a partial index, or in another leaf.
 // Under a custom equality, it is the same for the current time of any execution.
-func (k *insertedKey) hashInsertion(hash uint64, row []value, clock Clock) uint64 {
+func (k *insertedKey) hashInsertion(hash uint64, leaf *catalog.Table, row []value, clock Clock) uint64 {
 	if k.hasCustomEquality {
 		values := k.selectValues(row)
 		for position, cell := range values {
@@ -173,7 +168,15 @@ func (k *insertedKey) hashInsertion(hash uint64, row []value, clock Clock) uint6
 	for _, index := range k.conditionIndexes {
 		hash = xxhash.Sum64(appendField(binary.BigEndian.AppendUint64(nil, hash), string(newDigest(row[index], kindOther))))
 	}
-	return hash
+	return k.addPartition(hash, leaf)
+}
+
+// addPartition returns hash, or if equal values collide only within a partition, its combination with leaf.
+func (k *insertedKey) addPartition(hash uint64, leaf *catalog.Table) uint64 {
+	if !k.isPerPartition {
+		return hash
+	}
+	return xxhash.Sum64(appendField(binary.BigEndian.AppendUint64(nil, hash), leaf.QualifiedName))
 }
 
 // mayInsert reports whether the file can insert into root.
@@ -192,8 +195,12 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 	if !r.mayInsert(root) || r.allowsTable(root) {
 		return nil
 	}
-	addKey := func(names []string, isWhole, isExact bool) {
+	addKey := func(index catalog.ConflictKey, leaf *catalog.Table) {
+		names := index.Columns
+		isWhole := leaf == root && !index.IsPartial
+		isExact := !index.HasCustomEquality
 		key := r.newInsertedKey(root, names, isWhole, isExact)
+		key.isPerPartition = leaf != root && !slices.ContainsFunc(root.ConflictKeys, func(own catalog.ConflictKey) bool { return slices.Equal(own.Columns, names) })
 		key.hasCustomEquality = !isExact
 		if rows, isKnown := r.Analysis.Inserts[root.QualifiedName].IndexedRows[FormatColumnList(names)]; isWhole {
 			key.indexedRows = new(filter.All())
@@ -211,11 +218,11 @@ func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 	for _, leaf := range slices.Concat([]*catalog.Table{root}, r.catalog.ListLeaves(root.OID)) {
 		for _, index := range leaf.ConflictKeys {
 			if leaf.RootOID == root.OID {
-				addKey(index.Columns, leaf == root && !index.IsPartial, !index.HasCustomEquality)
+				addKey(index, leaf)
 			}
 		}
 	}
-	return append(keys, r.listLookupKeys(root)...)
+	return keys
 }
 
 func (r *Rule) newInsertedKey(root *catalog.Table, names []string, isWhole, isExact bool) insertedKey {
@@ -236,11 +243,15 @@ func (r *Rule) protectsKey(root *catalog.Table, key insertedKey) bool {
 	names := key.listColumnNames()
 	inserts := r.Analysis.Inserts[root.QualifiedName]
 	isGenerated := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(inserts.GeneratedColumns, name) })
-	isAllowed := matchesAll(names, func(name string) bool {
+	// Many rows can share a value of a partial key, so only a file that reads them can depend on one.
+	return !r.allowsColumns(root, names) && (!isGenerated || r.Analysis.HasHiddenWrites) && (key.isWhole || r.mayRead(root))
+}
+
+// allowsColumns reports whether names is not empty, and a directive or a declaration allows each of those columns of root.
+func (r *Rule) allowsColumns(root *catalog.Table, names []string) bool {
+	return len(names) > 0 && matchesAll(names, func(name string) bool {
 		return r.hasDirective(root, name) || r.declarations.HasColumn(declaration.Overwrite, root.QualifiedName, name)
 	})
-	// Many rows can share a value of a partial key, so only a file that reads them can depend on one.
-	return !isAllowed && (!isGenerated || r.Analysis.HasHiddenWrites) && (key.isWhole || r.mayRead(root))
 }
 
 // listRecordedKeys returns those of listInsertedKeys for which a [Recorder] needs every write to root.
@@ -252,7 +263,7 @@ func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
 			key.rehearsed = rehearsed.findKey(key.format)
 		}
 		// Hidden code depended on no row of a table that the rehearsal did not use.
-		if r.Baseline != nil && key.rehearsed == nil && key.lookup == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
+		if r.Baseline != nil && key.rehearsed == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
 			key.rehearsed = &KeyBaseline{}
 		}
 		if r.Baseline == nil && r.mayRead(root) || key.rehearsed != nil && key.rehearsed.canRefuse() {
@@ -263,7 +274,9 @@ func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
 }
 
 // ComparesInserts reports whether an insert into root can break the rule.
-func (r *Rule) ComparesInserts(root *catalog.Table) bool { return len(r.listRecordedKeys(root)) > 0 }
+func (r *Rule) ComparesInserts(root *catalog.Table) bool {
+	return len(r.listRecordedKeys(root)) > 0 || r.ComparesSearchedRows(root)
+}
 
 // ReplacesRows is [TableBaseline.HasReplacedRows] of root.
 func (r *Rule) ReplacesRows(root *catalog.Table) bool {
@@ -312,18 +325,17 @@ func (k *keyRecord) clone() *keyRecord {
 
 // isReleased reports whether a landing has written the row that had this value of key, so that nobody else has deleted it.
 // If another row can have the same value, the rehearsal must have shown that such a write precedes the insert.
-func (k *keyRecord) isReleased(key insertedKey, hash uint64) bool {
+func (k *keyRecord) isReleased(key insertedKey, hash uint64, leaf *catalog.Table) bool {
 	wasCovered, isWritten := k.oldHashes[hash]
-	reinserted := key.rehearsed.ReinsertedHashes
-	return wasCovered || isWritten && (reinserted.hasHash(hash) || key.lookup != nil && len(reinserted) > 0 && !key.rehearsed.RetainedHashes.hasHash(hash))
+	return wasCovered || isWritten && key.rehearsed.ReinsertedHashes.hasHash(key.addPartition(hash, leaf))
 }
 
-// classifyHash adds a value that a rehearsal has given to a row to reinsertedHashes, or returns whether it belongs in insertedHashes.
-func (k *keyRecord) classifyHash(key insertedKey, hash uint64) (isInserted bool) {
+// classifyHash adds a value that a rehearsal has given to a row of leaf to reinsertedHashes, or returns whether it belongs in insertedHashes.
+func (k *keyRecord) classifyHash(key insertedKey, hash uint64, leaf *catalog.Table) (isInserted bool) {
 	wasCovered, isWritten := k.oldHashes[hash]
 	if isWritten && key.indexedRows == nil {
-		k.reinsertedHashes = append(k.reinsertedHashes, hash)
-		return key.lookup != nil
+		k.reinsertedHashes = append(k.reinsertedHashes, key.addPartition(hash, leaf))
+		return false
 	}
 	return !wasCovered
 }
@@ -349,8 +361,8 @@ func (r *Recorder) getKeyRecord(root *table, key insertedKey) *keyRecord {
 	return r.keyRecords[id]
 }
 
-// recordOldKeys takes the values of a row before its first write.
-func (r *Recorder) recordOldKeys(root *table, row []value) {
+// recordOldKeys takes the values of a row of leaf before its first write.
+func (r *Recorder) recordOldKeys(root *table, leaf *catalog.Table, row []value) {
 	for _, key := range root.insertedKeys {
 		record := r.getKeyRecord(root, key)
 		hash, canCollide := key.hashValues(key.selectValues(row))
@@ -363,7 +375,7 @@ func (r *Recorder) recordOldKeys(root *table, row []value) {
 			record.foldedOldHashes = append(record.foldedOldHashes, key.hashFoldedValues(key.selectValues(row)))
 		}
 		id := keyValue{keyID{root.OID, key.format}, hash}
-		if canCollide && r.comparison.assignedKeys[id] != nil && record.isReleased(key, hash) {
+		if canCollide && r.comparison.assignedKeys[id] != nil && record.isReleased(key, hash, leaf) {
 			delete(r.comparison.assignedKeys, id)
 			r.comparison.summary = nil
 		}
@@ -373,7 +385,8 @@ func (r *Recorder) recordOldKeys(root *table, row []value) {
 // recordNewKeys takes an insert that replaces no deleted row.
 func (r *Recorder) recordNewKeys(insert Write) error {
 	root := r.getTable(insert.Table)
-	if len(root.insertedKeys) == 0 {
+	r.recordRehearsedRow(root, version{insert.Table, *insert.After}, true)
+	if len(root.insertedKeys)+len(root.searches) == 0 {
 		return nil
 	}
 	row, err := root.parseVersion(version{insert.Table, *insert.After})
@@ -385,6 +398,7 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 			r.comparison.untracked.addViolation(found)
 			r.comparison.summary = nil
 		}
+		r.compareSearchedInsert(root, insert.Table, row)
 		return nil
 	}
 	for _, key := range root.insertedKeys {
@@ -392,8 +406,8 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
 		hasRoom := len(record.insertedHashes)+len(record.reinsertedHashes) < r.rule.Limits.KeyCount
-		if canCollide && hasRoom && key.mayCoverRow(root, row) && record.classifyHash(key, hash) {
-			record.addInsertedValue(key.hashInsertion(hash, row, r.clock), values)
+		if canCollide && hasRoom && key.mayCoverRow(root, row) && record.classifyHash(key, hash, insert.Table) {
+			record.addInsertedValue(key.hashInsertion(hash, insert.Table, row, r.clock), values)
 		}
 	}
 	return nil
@@ -401,15 +415,13 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 
 // findReinsertion returns nil unless a key of row, which a landing inserts into leaf, may be that of a row that someone has deleted.
 func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value) *violation {
-	var existingColumns, lookupColumns, unknownColumns []column
+	var existingColumns, unknownColumns []column
 	for _, key := range root.insertedKeys {
 		values := key.selectValues(row)
 		hash, canCollide := key.hashValues(values)
 		switch {
-		case !canCollide || !key.mayCoverRow(root, row) || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash):
-		case key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, row, r.clock)):
-		case key.rehearsed.ExistingHashes.hasHash(hash) && key.lookup != nil:
-			lookupColumns = append(lookupColumns, key.columns...)
+		case !canCollide || !key.mayCoverRow(root, row) || r.allowsKey(leaf, key) || r.getKeyRecord(root, key).isReleased(key, hash, leaf):
+		case key.rehearsed.InsertedHashes.hasHash(key.hashInsertion(hash, leaf, row, r.clock)):
 		case key.rehearsed.ExistingHashes.hasHash(hash):
 			existingColumns = append(existingColumns, key.columns...)
 		case key.rehearsed.IsComplete && isMatch(key.rehearsed.CoveredRows, key.listColumnNames, values):
@@ -418,15 +430,13 @@ func (r *Recorder) findReinsertion(root *table, leaf *catalog.Table, row []value
 			unknownColumns = append(unknownColumns, key.columns...)
 		}
 	}
-	columns := slices.Concat(existingColumns, lookupColumns, unknownColumns)
+	columns := slices.Concat(existingColumns, unknownColumns)
 	if len(columns) == 0 {
 		return nil
 	}
 	found := &violation{table: root, key: root.formatRowKey(row), columns: columns, current: row[columns[0].index], insertion: insertionOfUnknownKey}
 	if len(existingColumns) > 0 {
 		found.insertion = insertionOfDeletedKey
-	} else if len(lookupColumns) > 0 {
-		found.insertion = insertionOfFoundValues
 	}
 	return found
 }
@@ -453,12 +463,13 @@ func (r *Recorder) isNewKey(root *table, key insertedKey, values []value) bool {
 	if key.hasDefault && slices.Contains(inserts.DefaultColumns, name) && (len(key.rehearsed.InsertedHashes) > 0 || slices.Contains(inserts.GeneratedColumns, name)) {
 		return true
 	}
-	if key.rehearsed.Maximum == "" {
-		return false
-	}
-	class := key.columns[0].class
-	canonical, isCanonical := class.Canonicalize([]byte(values[0].text))
-	return isCanonical && class.Compare(canonical, []byte(key.rehearsed.Maximum)) > 0
+	return key.columns[0].isAbove(values[0], key.rehearsed.Maximum)
+}
+
+// isAbove reports whether cell exceeds maximum, which is in the canonical form of c.class, or empty.
+func (c column) isAbove(cell value, maximum string) bool {
+	canonical, isCanonical := c.class.Canonicalize([]byte(cell.text))
+	return maximum != "" && isCanonical && c.class.Compare(canonical, []byte(maximum)) > 0
 }
 
 // insertion says why an insert does not pass. It is zero for another write.
@@ -467,7 +478,8 @@ type insertion int
 const (
 	insertionOfDeletedKey insertion = iota + 1
 	insertionOfUnknownKey
-	insertionOfFoundValues
+	insertionAfterRemovedRow
+	insertionAfterUnverifiedSearch
 )
 
 func (v *violation) describeInsertion() string {
@@ -477,9 +489,12 @@ func (v *violation) describeInsertion() string {
 			names = append(names, name)
 		}
 	}
-	if v.insertion == insertionOfFoundValues {
-		return fmt.Sprintf("the change would insert a row into %s with the (%s) of a row that existed at the rehearsal, and that someone may have deleted or changed since",
-			v.table.QualifiedName, strings.Join(names, ", "))
+	if v.insertion >= insertionAfterRemovedRow {
+		action := fmt.Sprintf("the change would insert a row into %s that the rehearsal did not, after a search by (%s), and ", v.table.QualifiedName, strings.Join(names, ", "))
+		if v.insertion == insertionAfterRemovedRow {
+			return action + "someone has deleted or changed a row that this search could find"
+		}
+		return action + "someone may have deleted a row that this search could find, because those rows are too many to compare, or not readable"
 	}
 	action := fmt.Sprintf("the change would insert a row into %s whose key (%s)", v.table.QualifiedName, strings.Join(names, ", "))
 	if v.insertion == insertionOfDeletedKey {

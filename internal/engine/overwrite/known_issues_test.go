@@ -6,10 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This is expected to fail: without a unique key, only a search that decides the insert identifies a deleted row.
-func TestRebuiltRowWithoutAUniqueKeyIsNotInsertedAgain(t *testing.T) {
-	verdict, _ := judgeProposal(newFixture(t),
-		`DELETE FROM notes WHERE account_id = 1; INSERT INTO notes VALUES (1, 'first', 1)`, `DELETE FROM notes WHERE account_id = 1`, 0)
+// This is expected to fail: the rehearsal lists no key of a large table that the file does not read.
+func TestUnconditionalInsertRestoresNoUnlistedKey(t *testing.T) {
+	f := newFixture(t)
+	f.Commit(`CREATE TABLE subscribers (id int PRIMARY KEY); INSERT INTO subscribers SELECT 2 * id FROM generate_series(1, 30000) id;
+		CREATE TABLE signups (id int PRIMARY KEY); INSERT INTO signups VALUES (3)`)
+	verdict, _ := judgeProposal(f, `INSERT INTO subscribers SELECT id FROM signups`, `DELETE FROM subscribers WHERE id = 4; INSERT INTO signups VALUES (4)`, 0)
 	require.Equal(t, "lands", verdict)
-	t.Skip("expected failure: the landing inserts the row that the customer has deleted")
+	t.Skip("expected failure: the landing inserts the key that the customer has deleted")
 }

@@ -29,10 +29,11 @@ func TestRuleMissesNothingBeyondItsLimits(t *testing.T) {
 		program.Overwrites.Limits = limits
 		baseline, err := f.Execute(program, 0).Overwrites.BuildBaseline()
 		require.NoError(t, err)
-		// BuildBaseline lists no key. A unique key then counts as unknown, but that of a search exists only with its list.
+		// BuildBaseline lists no key. A unique key then counts as unknown, but a table without one needs the rehearsal's lists.
 		if listed := rehearsed.Evidence.Baseline["public.keyless_items"]; listed != nil {
 			baseline["public.keyless_items"] = cmp.Or(baseline["public.keyless_items"], listed)
-			baseline["public.keyless_items"].Keys = listed.Keys
+			baseline["public.keyless_items"].Searches = listed.Searches
+			baseline["public.keyless_items"].RebuiltRowCount = listed.RebuiltRowCount
 		}
 		current.CommitCustomerWrites()
 		program = f.BindLanding(rehearsed, baseline, current.OldestRunningXID)

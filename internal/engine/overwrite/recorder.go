@@ -98,9 +98,12 @@ type Recorder struct {
 	// deletedRows has an index into changes under each unique key of a deleted row.
 	deletedRows map[uniqueValue]int
 	// lastDeletes is by root OID.
-	lastDeletes  map[uint32]lastDelete
-	keyRecords   map[keyID]*keyRecord
-	trackedBytes int
+	lastDeletes map[uint32]lastDelete
+	keyRecords  map[keyID]*keyRecord
+	// rehearsedRows is by root OID. Only a rehearsal has entries.
+	rehearsedRows     map[uint32]rehearsedRows
+	rehearsedRowBytes int
+	trackedBytes      int
 	// hasUntrackedVersions is true once an earlier batch has exceeded Limits.TrackedBytes.
 	hasUntrackedVersions bool
 
@@ -113,6 +116,7 @@ func (r *Rule) NewRecorder() *Recorder {
 	return &Recorder{
 		rule: r, seed: maphash.MakeSeed(), tables: map[uint32]*table{}, earlierVersions: versionIndex{}, keyRecords: map[keyID]*keyRecord{},
 		deletedRows: map[uniqueValue]int{}, lastDeletes: map[uint32]lastDelete{}, builder: baselineBuilder{baseline: Baseline{}}, comparison: newComparison(),
+		rehearsedRows: map[uint32]rehearsedRows{},
 	}
 }
 
@@ -130,6 +134,10 @@ func (r *Recorder) Clone() *Recorder {
 	copied.keyRecords = make(map[keyID]*keyRecord, len(r.keyRecords))
 	for id, record := range r.keyRecords {
 		copied.keyRecords[id] = record.clone()
+	}
+	copied.rehearsedRows = make(map[uint32]rehearsedRows, len(r.rehearsedRows))
+	for oid, rows := range r.rehearsedRows {
+		copied.rehearsedRows[oid] = rehearsedRows{old: slices.Clip(rows.old), inserted: slices.Clip(rows.inserted), isTruncated: rows.isTruncated}
 	}
 	copied.builder = r.builder.clone()
 	copied.comparison = r.comparison.clone()
@@ -240,7 +248,10 @@ func (r *Recorder) parseFirstWrite(write Write, hasUnknownOrigin bool) (parsedCh
 	if err == nil {
 		change.hasUnknownOrigin = hasUnknownOrigin
 		r.comparison.matchKeylessRow(&change)
-		r.recordOldKeys(change.table, change.oldValues)
+		r.recordOldKeys(change.table, write.Table, change.oldValues)
+		r.recordRehearsedRow(change.table, change.before, false)
+		r.recordOwnSearchedRow(change.table, change.oldValues)
+		r.comparison.countUnrehearsedDelete(change)
 	}
 	return change, err
 }

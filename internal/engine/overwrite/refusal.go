@@ -75,6 +75,9 @@ func (r *Recorder) summarizeViolations() violationSummary {
 	for _, found := range r.comparison.assignedKeys {
 		summary.addViolation(found)
 	}
+	for _, insert := range r.comparison.searches.unverifiedInserts {
+		summary.addViolation(insert.violation)
+	}
 	r.comparison.summary = summary
 	return summary
 }

@@ -33,6 +33,14 @@ func (b Baseline) ListRisks() (risks []model.OverwriteRisk) {
 				risks = append(risks, model.OverwriteRisk{Table: name, Column: column.Name, Directive: FormatDirective(name, column.Name)})
 			}
 		}
+		for _, search := range b[name].Searches {
+			for _, column := range search.DirectiveColumns {
+				risk := model.OverwriteRisk{Table: name, Column: column, Directive: FormatDirective(name, column)}
+				if search.canRefuse() && !search.IsHidden && !slices.Contains(risks, risk) {
+					risks = append(risks, risk)
+				}
+			}
+		}
 		for _, key := range b[name].Keys {
 			for _, column := range key.Columns {
 				risk := model.OverwriteRisk{Table: name, Column: column, Directive: FormatDirective(name, column)}

@@ -92,6 +92,8 @@ type Rule struct {
 	catalog      *catalog.Catalog
 	allowed      map[allowedColumn]bool
 	declarations declaration.Set
+	// isSeriesPart is true if Baseline is that of a whole series, of which the file is one part.
+	isSeriesPart bool
 }
 
 // allowedColumn has an empty name for all columns of the table.
@@ -102,7 +104,7 @@ type allowedColumn struct {
 
 // NewRule resolves the allowed columns of file. Every error is a *model.Refusal.
 func NewRule(file *proposal.File, tables *catalog.Catalog) (Rule, error) {
-	rule := Rule{Limits: DefaultLimits(), catalog: tables, allowed: map[allowedColumn]bool{}}
+	rule := Rule{Limits: DefaultLimits(), catalog: tables, allowed: map[allowedColumn]bool{}, isSeriesPart: file.Drift.Series != nil}
 	for _, directive := range file.Overwrites {
 		table := tables.FindTable(directive.Schema, directive.Table)
 		if table == nil && directive.Schema == "" {

@@ -26,7 +26,10 @@ type table struct {
 	comparedColumns []column
 	// insertedKeys is the result of [Rule.listRecordedKeys].
 	insertedKeys []insertedKey
-	keyIndexes   []int
+	// searches is the result of [Rule.bindSearches]. keepsRows is true if a rehearsal needs its written rows for such searches.
+	searches   []*boundSearch
+	keepsRows  bool
+	keyIndexes []int
 	// keyFormat determines the result of formatRowKey.
 	keyFormat string
 	// rehearsed is nil if the rule has no baseline, or if that has no row of the table.
@@ -39,7 +42,7 @@ type column struct {
 	index  int
 	kind   valueKind
 	format string
-	// class is set only in an insertedKey.
+	// class is set only in an insertedKey or a boundSearch.
 	class filter.Class
 	// isModificationTime depends on the name. isReplacedBySyntax is true for one of [TableAnalysis.ReplacedColumns],
 	// and for a column that only hidden code can replace.
@@ -53,6 +56,8 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 	analysis := r.Analysis.Tables[root.QualifiedName]
 	created := &table{Table: root, exemptions: analysis.Exemptions, rehearsed: r.Baseline.findTable(root)}
 	created.insertedKeys = r.listRecordedKeys(root)
+	created.searches = r.bindSearches(root)
+	created.keepsRows = r.Baseline == nil && r.ComparesSearchedRows(root)
 	for _, name := range root.Key {
 		index := root.FindColumn(name)
 		created.keyIndexes = append(created.keyIndexes, index)

@@ -17,6 +17,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 	"github.com/pgland/pgland/internal/sql/syntax"
+	"github.com/pgland/pgland/model"
 )
 
 // A search for values reads at most minSearchedRows rows, and searchedRowsPerWrite more for each write of the rehearsal.
@@ -57,11 +58,11 @@ type keySearch struct {
 	rowLimit int64
 	keyLimit int
 	inserts  InsertAnalysis
-	// exactReadRows covers the rows that the change has read. readRows is a superset that tests only columns
-	// of keys, which have indexes, and keyReads has its part for each read.
-	exactReadRows filter.Filter
-	readRows      filter.Filter
-	keyReads      []filter.Filter
+	// insertedOIDs lists the root tables into which the rehearsal has inserted.
+	insertedOIDs []uint32
+	// readRows covers the rows that the change has read. It tests only columns of keys, which have indexes. keyReads has its part for each read.
+	readRows filter.Filter
+	keyReads []filter.Filter
 	// foldsKey is the result of canFoldKey for the current key.
 	foldsKey bool
 }
@@ -70,10 +71,15 @@ type keySearch struct {
 const countReadRowsSQL = `SELECT coalesce(pg_catalog.sum(pg_catalog.pg_stat_get_xact_tuples_returned(oid) OPERATOR(pg_catalog.+) pg_catalog.pg_stat_get_xact_tuples_fetched(oid)), 0)::pg_catalog.int8
 	FROM (SELECT pg_catalog.unnest($1::pg_catalog.oid[]) UNION SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) ANY ($1)) relations (oid)`
 
-// countReadRows returns the work of the rehearsal, or 0 if no search precedes an insert with a key.
+// isSearched reports whether a search of root can precede an insert into it, in the execution with the footprint executed.
+func (r *Rule) isSearched(root *catalog.Table, executed *footprint.Footprint) bool {
+	return r.Analysis.Inserts[root.QualifiedName].IsSearched || slices.Contains(executed.HiddenScanTables, root.OID)
+}
+
+// countReadRows returns the work of the rehearsal, or 0 if no search precedes an insert.
 func (r *Recorder) countReadRows(ctx context.Context, querier catalog.Querier, executed *footprint.Footprint) (rowCount int64, err error) {
 	isSearched := func(root *catalog.Table) bool {
-		return r.rule.Analysis.Inserts[root.QualifiedName].IsSearched && len(r.rule.listInsertedKeys(root)) > 0
+		return r.rule.isSearched(root, executed) && r.rule.ComparesInserts(root)
 	}
 	if !slices.ContainsFunc(r.rule.catalog.Tables, isSearched) {
 		return 0, nil
@@ -88,23 +94,30 @@ func (r *Recorder) countReadRows(ctx context.Context, querier catalog.Querier, e
 	return rowCount, err
 }
 
-// AddKeys sets [TableBaseline.Keys] in baseline, the result of BuildBaseline. querier is in the transaction of
-// the rehearsal, whose footprint is executed, and which has made writeCount writes.
-func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baseline Baseline, executed *footprint.Footprint, writeCount int64) error {
+// AddKeys sets Keys, Searches and RebuiltRowCount of each table in baseline, the result of BuildBaseline. querier
+// is in the transaction of the rehearsal, which has the footprint executed, and the counts in result.
+func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baseline Baseline, executed *footprint.Footprint, result model.Result) error {
 	readRowCount, err := r.countReadRows(ctx, querier, executed)
 	if err != nil {
 		return fmt.Errorf("count the rows that the rehearsal has read: %w", err)
 	}
 	builder := baselineBuilder{baseline: baseline}
+	var insertedOIDs []uint32
+	for _, root := range r.rule.catalog.Tables {
+		if slices.ContainsFunc(result.Tables, func(counts model.TableResult) bool { return counts.Table == root.QualifiedName && counts.Inserted > 0 }) {
+			insertedOIDs = append(insertedOIDs, root.OID)
+		}
+	}
 	for _, root := range r.rule.catalog.Tables {
 		inserts, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
 		if root.OID != root.RootOID || !hasVisibleInsert && !executed.ReadsTable(root.OID) {
 			continue
 		}
 		search := keySearch{
-			querier: querier, root: root, inserts: inserts, rowLimit: minListedRows + listedRowsPerWrite*writeCount, keyLimit: r.rule.Limits.KeyCount, readRows: filter.None(),
+			querier: querier, root: root, inserts: inserts, rowLimit: minListedRows + listedRowsPerWrite*result.CountWrites(), keyLimit: r.rule.Limits.KeyCount, readRows: filter.None(),
+			insertedOIDs: insertedOIDs,
 		}
-		if inserts.IsSearched {
+		if r.rule.isSearched(root, executed) {
 			search.rowLimit += min(listedRowsPerWrite*readRowCount, int64(search.keyLimit))
 		}
 		for _, leaf := range r.rule.catalog.ListLeaves(root.OID) {
@@ -116,19 +129,27 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 		}
 		for _, key := range keys {
 			search.foldsKey = canFoldKey(r.getTable(root), key, inserts)
-			described, isKey, err := search.describeKeyOrLookup(ctx, key, r.getKeyRecord(r.getTable(root), key))
+			described, err := search.describeKey(ctx, key, r.getKeyRecord(r.getTable(root), key))
 			if err != nil {
 				return fmt.Errorf("list the keys of %s: %w", root.QualifiedName, err)
 			}
-			if isKey {
-				key.rehearsed = &described
-				described.mayBeGenerated = r.mayBeGenerated(r.getTable(root), key)
-				described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
-				rehearsed := builder.getTable(r.getTable(root))
-				rehearsed.Keys = append(rehearsed.Keys, described)
+			key.rehearsed = &described
+			described.mayBeGenerated = r.mayBeGenerated(r.getTable(root), key)
+			described.IsRead = hasVisibleInsert && !search.readRows.IsNone() && !r.rule.Analysis.HasHiddenReads
+			rehearsed := builder.getTable(r.getTable(root))
+			rehearsed.Keys = append(rehearsed.Keys, described)
+		}
+		for _, current := range r.rule.listExecutedSearches(root, executed) {
+			described, err := r.describeSearch(ctx, &search, current, executed)
+			if err != nil {
+				return fmt.Errorf("list the searched rows of %s: %w", root.QualifiedName, err)
 			}
+			rehearsed := builder.getTable(r.getTable(root))
+			rehearsed.Searches = append(rehearsed.Searches, described)
 		}
 	}
+	r.rule.markRebuiltTables(baseline, result)
+	clear(r.rehearsedRows)
 	clear(r.keyRecords)
 	return nil
 }
@@ -136,32 +157,21 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 func (s *keySearch) setReadRows(executed *footprint.Footprint, keys []insertedKey) {
 	keyNames := slices.Concat(s.root.UniqueKeys...)
 	for _, key := range keys {
-		if key.lookup == nil {
-			keyNames = append(keyNames, key.listColumnNames()...)
-		}
+		keyNames = append(keyNames, key.listColumnNames()...)
 	}
-	var reads []filter.Filter
+	isUnscanned := !s.inserts.IsSearched && slices.Contains(executed.UnscannedTables, s.root.OID)
 	for _, read := range executed.Reads {
-		if executed.Tables[read.Table].RootOID == s.root.OID && isReadOfChange(read) {
-			reads = append(reads, read.Filter)
+		isDisproved := isUnscanned && read.Method == footprint.MethodPredicted
+		if executed.Tables[read.Table].RootOID == s.root.OID && isReadOfChange(read) && !isDisproved {
 			s.keyReads = append(s.keyReads, read.Filter.Project(func(name string) bool { return slices.Contains(keyNames, name) }))
 		}
 	}
-	s.exactReadRows = filter.Or(reads...).Project(func(name string) bool { return s.root.FindColumn(name) >= 0 })
 	s.readRows = filter.Or(s.keyReads...)
 }
 
 func isReadOfChange(read footprint.Read) bool {
 	isChange := func(origin footprint.Origin) bool { return origin.Part == footprint.PartChange }
 	return !read.IsLocked && (len(read.Origins) == 0 || slices.ContainsFunc(read.Origins, isChange))
-}
-
-func (s *keySearch) describeKeyOrLookup(ctx context.Context, key insertedKey, record *keyRecord) (described KeyBaseline, isKey bool, err error) {
-	if key.lookup != nil {
-		return s.describeLookup(ctx, key, record)
-	}
-	described, err = s.describeKey(ctx, key, record)
-	return described, true, err
 }
 
 func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *keyRecord) (KeyBaseline, error) {
@@ -190,7 +200,7 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	}
 	described.ExistingHashes = newHashList(slices.AppendSeq(hashes, maps.Keys(record.oldHashes)))
 	for _, hash := range record.assignedHashes {
-		if record.classifyHash(key, hash.ofValues) {
+		if record.classifyHash(key, hash.ofValues, hash.leaf) {
 			record.insertedHashes = append(record.insertedHashes, hash.ofInsertion)
 		}
 	}
@@ -200,15 +210,22 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	if described.IsComplete && described.CoveredRows.IsAll() || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
 		return described, nil
 	}
+	described.Maximum, err = s.findMaximum(ctx, key.columns[0])
+	return described, err
+}
+
+// findMaximum returns the canonical form of the greatest value of indexed in the rows that the rehearsal has not written, or "".
+func (s *keySearch) findMaximum(ctx context.Context, indexed column) (string, error) {
 	var text *string
-	err = s.querier.QueryRow(ctx, `SELECT pgland.find_greatest_unwritten_value($1, $2)`, s.root.OID, key.columns[0].name).Scan(&text)
+	err := s.querier.QueryRow(ctx, `SELECT pgland.find_greatest_unwritten_value($1, $2)`, s.root.OID, indexed.name).Scan(&text)
 	if err != nil || text == nil {
-		return described, err
+		return "", err
 	}
-	if maximum, isCanonical := key.columns[0].class.Canonicalize([]byte(*text)); isCanonical {
-		described.Maximum = string(maximum)
+	maximum, isCanonical := indexed.class.Canonicalize([]byte(*text))
+	if !isCanonical {
+		return "", nil
 	}
-	return described, nil
+	return string(maximum), nil
 }
 
 // listPrefixHashes is listHashes for the rows whose first column of key begins as insertedPrefix does, as in "bonus-17".
@@ -248,27 +265,45 @@ func (s *keySearch) listIndexedHashes(ctx context.Context, key insertedKey, cond
 
 // listHashes returns the hashes of key in the rows that meet condition, and that the rehearsal has not written. It returns false if they are too many or not readable.
 func (s *keySearch) listHashes(ctx context.Context, key insertedKey, condition string) (hashes []uint64, isListed bool, err error) {
-	isListed = true
-	var record *string
-	result, _ := s.querier.Query(ctx, `SELECT pgland.escape_text(key) FROM pgland.list_unwritten_keys($1, $2, $3, $4, $5) key`,
-		s.root.OID, key.listColumnNames(), condition, s.rowLimit, s.keyLimit)
-	_, err = pgx.ForEachRow(result, []any{&record}, func() error {
-		if record == nil {
-			isListed = false
-			return nil
-		}
-		scanner := rowlog.NewFieldScanner(*record)
-		values := make([]value, len(key.columns))
-		for position := range values {
-			values[position].text, values[position].isNull, _ = scanner.ScanField()
-		}
+	isListed, err = s.scanUnwrittenRows(ctx, key.listColumnNames(), condition, func(values []value) {
 		if hash, canCollide := key.hashValues(values); canCollide {
 			hashes = append(hashes, hash)
 		}
 		if s.foldsKey {
 			hashes = append(hashes, key.hashFoldedValues(values))
 		}
-		return nil
 	})
 	return hashes, isListed, err
+}
+
+// scanUnwrittenRows calls visit with the columns names of each row that meets condition, and that the transaction has not written.
+// It returns false if those rows are too many or not readable. visit must not keep its argument.
+func (s *keySearch) scanUnwrittenRows(ctx context.Context, names []string, condition string, visit func([]value)) (isListed bool, err error) {
+	isListed = true
+	var record *string
+	values := make([]value, len(names))
+	result, _ := s.querier.Query(ctx, `SELECT pgland.escape_text(key) FROM pgland.list_unwritten_keys($1, $2, $3, $4, $5) key`,
+		s.root.OID, names, condition, s.rowLimit, s.keyLimit)
+	_, err = pgx.ForEachRow(result, []any{&record}, func() error {
+		if record == nil {
+			isListed = false
+			return nil
+		}
+		scanner := rowlog.NewFieldScanner(*record)
+		for position := range values {
+			values[position].text, values[position].isNull, _ = scanner.ScanField()
+		}
+		visit(values)
+		return nil
+	})
+	return isListed, err
+}
+
+// isCheap reports whether the search for the rows that meet condition, which may have no index, costs no more than s.rowLimit allows.
+func (s *keySearch) isCheap(ctx context.Context, condition string) (isCheap bool, err error) {
+	if condition == filter.All().FormatSQL() {
+		return true, nil
+	}
+	err = s.querier.QueryRow(ctx, `SELECT pgland.is_search_cheap($1, $2, $3)`, s.root.OID, condition, s.rowLimit).Scan(&isCheap)
+	return isCheap, err
 }

@@ -285,7 +285,7 @@ func (r *Rehearsal) completeBaseline(ctx context.Context, connection *pgx.Conn) 
 	if err != nil {
 		return err
 	}
-	return r.outcome.Overwrites.AddKeys(ctx, connection, r.Evidence.Baseline, r.Evidence.Footprint, writeCount)
+	return r.outcome.Overwrites.AddKeys(ctx, connection, r.Evidence.Baseline, r.Evidence.Footprint, r.Result)
 }
 
 func getMinTypedRowCount() int {

@@ -78,6 +78,8 @@ type stagingBatch struct {
 	isPartial bool
 	// areMarksLocked is true if the landing's transaction has locked the marked rows, so that the batch cannot delete one.
 	areMarksLocked bool
+	// unverified is for verifyInserts.
+	unverified []unverifiedWrites
 	// results are complete once the batch has been sent.
 	results []*batchResult
 	// loadedKeyCount is the number of keys that were read from the logs.

@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -141,13 +142,46 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 		if err != nil {
 			return err
 		}
-		err = recorder.Check(func(uint32) bool { return true })
-		refusal, isRefusal := errors.AsType[*model.Refusal](err)
-		if isRefusal {
-			return s.reviewOverwrite(refusal, recorder, &b.job.program.Overwrites)
+		if recorder.HasUnverifiedInserts() {
+			b.unverified = append(b.unverified, unverifiedWrites{s.unit, recorder})
+			return nil
 		}
-		return err
+		return s.checkOverwrites(recorder, &b.job.program.Overwrites)
 	})
+}
+
+// unverifiedWrites are those of one unit in one batch, for which the overwrite rule needs a further query.
+type unverifiedWrites struct {
+	unit     *unit
+	recorder *overwrite.Recorder
+}
+
+// verifyInserts completes the overwrite rule for b, which querier has executed. Only a batch whose keys are repaired again can omit it.
+func (b *stagingBatch) verifyInserts(ctx context.Context, querier catalog.Querier) error {
+	for _, writes := range b.unverified {
+		err := writes.recorder.VerifySearchedRows(ctx, querier)
+		if err == nil {
+			err = writes.unit.checkOverwrites(writes.recorder, &b.job.program.Overwrites)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyInserts implements [landing.Staged].
+func (s *swap) VerifyInserts(ctx context.Context, querier catalog.Querier) error {
+	return s.repair.verifyInserts(ctx, querier)
+}
+
+func (u *unit) checkOverwrites(recorder *overwrite.Recorder, rule *overwrite.Rule) error {
+	err := recorder.Check(func(uint32) bool { return true })
+	refusal, isRefusal := errors.AsType[*model.Refusal](err)
+	if isRefusal {
+		return u.reviewOverwrite(refusal, recorder, rule)
+	}
+	return err
 }
 
 // reviewOverwrite returns refusal, which is from recorder, or a declination if a landing in place could pass.
@@ -159,7 +193,7 @@ func (u *unit) reviewOverwrite(refusal *model.Refusal, recorder *overwrite.Recor
 		}
 	}
 	isPartial := func(key catalog.ConflictKey) bool { return key.IsPartial }
-	canReleaseKey := t.writes.Deletes || len(t.ConflictKeys) > 1 || slices.ContainsFunc(t.ConflictKeys, isPartial) || rule.HasLookups(t.Table)
+	canReleaseKey := t.writes.Deletes || len(t.ConflictKeys) > 1 || slices.ContainsFunc(t.ConflictKeys, isPartial) || rule.ComparesSearchedRows(t.Table)
 	var cause string
 	switch {
 	case len(t.fragments) > 0 && recorder.RefusesDelete(t.QualifiedName): // Another batch can have the insert that makes this delete an update.

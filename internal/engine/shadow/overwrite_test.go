@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,6 +86,45 @@ func TestStagedInsertOfADeletedRowWithoutAUniqueKeyIsRefused(t *testing.T) {
 	var refusal *model.Refusal
 	require.ErrorAs(t, err, &refusal)
 	require.Contains(t, refusal.Hint, "-- pgland:overwrite public.offers.customer_id")
+}
+
+func TestStagedInsertAfterAnInexactSearch(t *testing.T) {
+	const source = `INSERT INTO offers (customer_id) SELECT id FROM customers c
+		WHERE risk >= 0 AND NOT EXISTS (SELECT FROM offers WHERE customer_id = c.id AND length(state) = 4)`
+	for _, test := range []struct {
+		customerSQL string
+		isRefused   bool
+	}{
+		{`DELETE FROM offers WHERE customer_id = 1 AND state = 'open'`, true},
+		{`UPDATE customers SET risk = 0 WHERE id = 2`, false},
+	} {
+		for _, isLate := range []bool{false, true} {
+			t.Run(fmt.Sprint(test.customerSQL, isLate), func(t *testing.T) {
+				f := newFixture(t, `CREATE TABLE offers (id serial PRIMARY KEY, customer_id int, state text); CREATE INDEX ON offers (customer_id);
+					INSERT INTO offers (customer_id, state) VALUES (1, 'open'), (1, 'expired'), (2, 'expired'); UPDATE customers SET risk = -1 WHERE id = 2`)
+				request := f.submit(source)
+				if isLate {
+					f.beforeAttempt = func() { f.write(test.customerSQL) }
+				} else {
+					f.write(test.customerSQL)
+				}
+				_, err := f.finish(f.newLanding(request))
+				if test.isRefused {
+					require.ErrorContains(t, err, "someone has deleted or changed a row")
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}
+
+func TestStagedRebuildWithoutAUniqueKeyRestoresNoRow(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE offers (id serial PRIMARY KEY, customer_id int); INSERT INTO offers (customer_id) SELECT id FROM customers`)
+	request := f.submit(`DELETE FROM offers; INSERT INTO offers (customer_id) SELECT id FROM customers`)
+	f.write(`DELETE FROM offers WHERE customer_id = 1`)
+	_, err := f.finish(f.newLanding(request))
+	require.ErrorContains(t, err, "may restore a row that someone has deleted")
 }
 
 func TestStagedReplacementCannotRestoreAnotherDeletedKey(t *testing.T) {

@@ -275,6 +275,9 @@ func (b *stagingBatch) send(ctx context.Context, worker *execution.Session) erro
 		b.QueuedQueries = b.QueuedQueries[b.job.beginUnverifiedBatch().Len():]
 	}
 	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
+	if err == nil {
+		err = b.verifyInserts(ctx, worker.GetConnection())
+	}
 	if err != nil {
 		worker.Rollback(ctx)
 	}

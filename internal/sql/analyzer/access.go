@@ -47,13 +47,11 @@ type access struct {
 	isArbiter bool
 	// isOutputCompared is true in the subquery of IN, ANY, ALL or ARRAY, and in the right operand of EXCEPT.
 	isOutputCompared bool
-	// isExistenceTest is true in the subquery of EXISTS.
-	isExistenceTest bool
 	// decidesNoInsert is true if the absence of a row cannot cause an insert.
 	decidesNoInsert bool
-	// antiJoinColumns lists the NOT NULL columns that only IS NULL tests, above an outer join.
-	antiJoinColumns []string
-	conjuncts       []*term
+	// equalities lists values that the columns of each row have. See [column.identity].
+	equalities []equality
+	conjuncts  []*term
 	// columns lists the columns whose values matter. A column that only an exact
 	// conjunct tests is not listed: the set of matching rows accounts for it.
 	columns []string

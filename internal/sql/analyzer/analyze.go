@@ -78,6 +78,7 @@ type Analysis struct {
 	definesSettings    bool
 	readsSystemTables  bool
 	catchesErrors      bool
+	identityCount      int
 	hasUpsert          bool
 	// catalogSites lists the sites that scan a system catalog. With looksUpObjects, a function reads one.
 	catalogSites   []*site

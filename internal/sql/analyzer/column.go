@@ -25,6 +25,8 @@ type column struct {
 	isStored bool
 	// literals is set if every value is NULL or one of these expressions.
 	literals []*pg.Node
+	// identity, unless it is empty, is equal only for expressions that have the same value in one row of a query.
+	identity string
 	// inputs are further columns that reading this one reads.
 	inputs []*column
 	// isGenerated is true for a fresh unique value, such as nextval's.
@@ -102,7 +104,7 @@ func (c *column) getTupleAccess() *access {
 
 // copyValues returns a column that holds values of c, and whose use reads nothing more.
 func (c *column) copyValues(name string) *column {
-	return &column{name: name, access: c.access, attribute: c.attribute, literals: c.literals, isStored: true, isMarked: true}
+	return &column{name: name, access: c.access, attribute: c.attribute, literals: c.literals, identity: c.identity, isStored: true, isMarked: true}
 }
 
 // castValues is copyValues for an assignment to a column or a variable of the type typeName.

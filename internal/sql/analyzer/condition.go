@@ -22,7 +22,7 @@ func (a *analyzer) applyCondition(condition *pg.Node, restricted []*column, env 
 		}
 		return
 	}
-	recordAntiJoinColumn(condition.GetNullTest(), env)
+	a.recordEqualities(condition.GetAExpr(), restricted, env)
 	t := translator{analyzer: a, env: env, restricted: restricted}
 	if link := getMembershipTest(condition); link != nil {
 		condition = &pg.Node{Node: &pg.Node_SubLink{SubLink: link}}

@@ -74,9 +74,8 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	}
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
 		output.markAll()
-	} else {
-		a.markExistenceTests(accessCount)
 	}
+	a.recordMembershipTest(link, output, env)
 	return output, inner
 }
 

@@ -124,6 +124,7 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 		for _, pair := range [][2]*column{{leftColumn, rightColumn}, {rightColumn, leftColumn}} {
 			if target := pair[0]; target.isPushable && slices.Contains(restricted, target) {
 				target.access.conjuncts = append(target.access.conjuncts, newJoinTerm(target.attribute, pair[1]))
+				target.access.addEquality(target.attribute.Name, a.identifyColumn(pair[1]))
 			}
 		}
 		// The merged column has the common type, which only equal classes preserve.
@@ -132,6 +133,9 @@ func (a *analyzer) mergeJoinColumns(join *pg.JoinExpr, left, right *scope, restr
 			result = rightColumn
 		} else if isSameClass && join.Jointype != pg.JoinType_JOIN_FULL {
 			result = leftColumn
+		}
+		if result.access == nil && (join.Jointype == pg.JoinType_JOIN_LEFT || join.Jointype == pg.JoinType_JOIN_INNER) {
+			result.identity = leftColumn.identity
 		}
 		merged = append(merged, result)
 	}

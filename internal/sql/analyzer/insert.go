@@ -15,7 +15,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	if statement.SelectStmt != nil {
 		accessCount := len(a.accesses)
 		source = a.analyzeStatement(statement.SelectStmt, env)
-		a.markInsertedMaximums(statement.SelectStmt.GetSelectStmt(), accessCount)
+		a.markInsertSource(statement.SelectStmt.GetSelectStmt(), source, accessCount)
 		source.markAll()
 	}
 	listedRowCount := len(statement.SelectStmt.GetSelectStmt().GetValuesLists())

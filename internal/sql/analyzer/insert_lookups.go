@@ -14,20 +14,13 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// maxLookups limits [overwrite.InsertAnalysis.Lookups].
-const maxLookups = 8
+// maxSearches limits [overwrite.InsertAnalysis.Searches]. Further scans count as one search without equated columns.
+const maxSearches = 8
 
 // markComparedOutputs sets isOutputCompared in the accesses from firstIndex on.
 func (a *analyzer) markComparedOutputs(firstIndex int) {
 	for _, current := range a.accesses[firstIndex:] {
 		current.isOutputCompared = true
-	}
-}
-
-// markExistenceTests sets isExistenceTest in the accesses from firstIndex on.
-func (a *analyzer) markExistenceTests(firstIndex int) {
-	for _, current := range a.accesses[firstIndex:] {
-		current.isExistenceTest = true
 	}
 }
 
@@ -49,52 +42,52 @@ func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env e
 	}
 }
 
-// markInsertedMaximums sets decidesNoInsert in the accesses, from firstIndex on, of which the source of an insert takes max() as a value.
-func (a *analyzer) markInsertedMaximums(source *pg.SelectStmt, firstIndex int) {
-	queries := []*pg.SelectStmt{source}
+// markInsertSource takes the source of an insert, whose accesses begin at firstIndex. It sets decidesNoInsert for the tables
+// of its FROM clause and of the subqueries that are its values, because fewer rows there give no further row. With HAVING they can, in the same group.
+func (a *analyzer) markInsertSource(source *pg.SelectStmt, output *relation, firstIndex int) {
+	isAggregate := func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		return isCall && a.canCall(call, func(function *functionDefinition) bool { return function.IsAggregate })
+	}
+	var names []*pg.RangeVar
+	hasAggregateArgument := false
 	syntax.Walk(slices.Concat(source.GetTargetList(), source.GetValuesLists()), func(node any) bool {
 		link, isLink := node.(*pg.SubLink)
 		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-			queries = append(queries, link.Subselect.GetSelectStmt())
+			names = append(names, listInnerTables(link.Subselect.GetSelectStmt().GetFromClause())...)
 		}
-		return !isLink && !isNodeOf[*pg.FuncCall](node) // A function can return a set.
+		call, isCall := node.(*pg.FuncCall) // A function can return a set.
+		hasAggregateArgument = hasAggregateArgument || isCall && syntax.Contains(call.Args, isAggregate)
+		return !isLink && !isCall
 	})
-	for _, query := range queries {
-		if !isMaximumQuery(query) {
-			continue
-		}
-		for _, current := range a.accesses[firstIndex:] {
-			current.decidesNoInsert = current.decidesNoInsert || current.location.Name == query.FromClause[0].GetRangeVar()
+	fromNames := listInnerTables(source.GetFromClause())
+	if source.GetHavingClause() == nil && !hasAggregateArgument {
+		names = append(names, fromNames...)
+	}
+	for _, current := range a.accesses[firstIndex:] {
+		current.decidesNoInsert = current.decidesNoInsert || slices.Contains(names, current.location.Name)
+	}
+	for _, value := range output.columns {
+		if value.access != nil && !value.isStored && slices.Contains(fromNames, value.access.location.Name) {
+			value.access.addEquality(value.attribute.Name, a.identifyColumn(value))
 		}
 	}
 }
 
-// isMaximumQuery reports whether query selects max() of one table, outside the arguments of any call, and has no HAVING clause.
-func isMaximumQuery(query *pg.SelectStmt) (hasMaximum bool) {
-	if len(query.GetFromClause()) != 1 || query.FromClause[0].GetRangeVar() == nil || query.HavingClause != nil {
-		return false
+// listInnerTables returns the tables among items, and in the sides of their joins that are never null-extended.
+func listInnerTables(items []*pg.Node) (names []*pg.RangeVar) {
+	for _, item := range items {
+		join := item.GetJoinExpr()
+		switch {
+		case item.GetRangeVar() != nil:
+			names = append(names, item.GetRangeVar())
+		case join.GetJointype() == pg.JoinType_JOIN_INNER:
+			names = append(names, listInnerTables([]*pg.Node{join.Larg, join.Rarg})...)
+		case join.GetJointype() == pg.JoinType_JOIN_LEFT:
+			names = append(names, listInnerTables([]*pg.Node{join.Larg})...)
+		}
 	}
-	syntax.Walk(query.TargetList, func(node any) bool {
-		call, isCall := node.(*pg.FuncCall)
-		_, name := syntax.SplitName(call.GetFuncname())
-		hasMaximum = hasMaximum || name == "max"
-		return !isCall && !isNodeOf[*pg.SubLink](node)
-	})
-	return hasMaximum
-}
-
-// recordAntiJoinColumn extends antiJoinColumns by the argument of test, which is a conjunct or nil.
-func recordAntiJoinColumn(test *pg.NullTest, env environment) {
-	if test.GetNulltesttype() != pg.NullTestType_IS_NULL || test.Arg.GetColumnRef() == nil {
-		return
-	}
-	tested := env.scope.resolve(test.Arg.GetColumnRef())
-	if tested.access == nil || tested.isPushable || tested.isStored || !tested.attribute.IsNotNull {
-		return
-	}
-	if name := tested.attribute.Name; !slices.Contains(tested.access.columns, name) && !slices.Contains(tested.access.getCondition().listColumns(), name) {
-		tested.access.antiJoinColumns = sliceset.Add(tested.access.antiJoinColumns, name)
-	}
+	return names
 }
 
 // listScansBeforeInserts returns the scans of root whose result can decide what the file inserts into it.
@@ -126,29 +119,14 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.InsertAnalysis) overwrite.InsertAnalysis {
 	scans := a.listScansBeforeInserts(root)
 	var searchedRows []filter.Filter
-	addLookup := func(scan *access, columns []string) {
-		columns = sliceset.Subtract(columns, slices.Concat(inserts.GeneratedColumns, inserts.DefaultColumns))
-		slices.Sort(columns)
-		added := overwrite.Lookup{Columns: columns, Rows: scan.getLiteralFilter(), ClockColumns: scan.listClockColumns()}
-		index := slices.IndexFunc(inserts.Lookups, func(lookup overwrite.Lookup) bool { return slices.Equal(lookup.Columns, columns) })
-		switch {
-		case len(columns) == 0 || scan.isArbiter || scan.decidesNoInsert || scan.searchesUniqueKey(root, columns):
-		case index >= 0:
-			earlier := &inserts.Lookups[index]
-			earlier.Rows = filter.Or(earlier.Rows, added.Rows)
-			earlier.ClockColumns = sliceset.Intersect(earlier.ClockColumns, added.ClockColumns)
-		case len(inserts.Lookups) < maxLookups:
-			inserts.Lookups = append(inserts.Lookups, added)
-		}
-	}
 	for _, scan := range scans {
 		searchedRows = append(searchedRows, scan.getLiteralFilter())
-		addLookup(scan, scan.listLookupColumns())
-	}
-	// A row can meet a range or a list with another value than the inserted one. These lookups are last, so that they displace no other.
-	for _, scan := range scans {
-		if rangeColumns := scan.listRangeColumns(); scan.isExistenceTest && len(rangeColumns) > 0 {
-			addLookup(scan, sliceset.Subtract(scan.listLookupColumns(), rangeColumns))
+		if scan.isArbiter || scan.decidesNoInsert {
+			continue
+		}
+		columns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
+		if !slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(columns, key) }) {
+			inserts.Searches = addSearch(inserts.Searches, scan, columns)
 		}
 	}
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
@@ -159,61 +137,24 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 	return inserts
 }
 
-// listLookupColumns returns the columns whose values decide whether the scan finds a row.
-func (a *access) listLookupColumns() []string {
-	columns := sliceset.Add(a.getCondition().listColumns(), slices.Concat(a.selectingColumns, a.joinedColumns)...)
-	if a.isOutputCompared || len(columns) == 0 {
-		columns = sliceset.Add(columns, a.columns...)
+// addSearch adds scan to the element of searches that has equatedColumns.
+func addSearch(searches []overwrite.Search, scan *access, equatedColumns []string) []overwrite.Search {
+	index := slices.IndexFunc(searches, func(search overwrite.Search) bool { return slices.Equal(search.EquatedColumns, equatedColumns) })
+	if index < 0 && len(searches) >= maxSearches && len(equatedColumns) > 0 {
+		return addSearch(searches, scan, nil)
 	}
-	return sliceset.Subtract(columns, a.antiJoinColumns)
-}
-
-// listClockColumns returns the columns that a conjunct compares with the current time.
-func (a *access) listClockColumns() (columns []string) {
-	for _, conjunct := range a.conjuncts {
-		if conjunct.isClockOffset {
-			columns = sliceset.Add(columns, conjunct.attribute.Name)
-		}
+	if index < 0 {
+		index = len(searches)
+		searches = append(searches, overwrite.Search{EquatedColumns: equatedColumns, Rows: filter.None()})
 	}
-	return columns
-}
-
-// listRangeColumns returns the columns that the conditions compare only with literals or the current time, and that can have several values in the rows that they find.
-func (a *access) listRangeColumns() []string {
-	var rangeColumns []string
-	otherColumns := slices.Concat(a.selectingColumns, a.joinedColumns)
-	for _, conjunct := range a.conjuncts {
-		columns := conjunct.listColumns()
-		hasSeveralValues := false
-		isConstant := len(columns) == 1 && conjunct.isFullyExact()
-		conjunct.visit(func(comparison *term) {
-			isConstant = isConstant && len(comparison.values) > 0
-			hasSeveralValues = hasSeveralValues || comparison.operator != filter.OperatorIn || len(comparison.values) > 1
-		})
-		if hasSeveralValues && (isConstant || conjunct.isClockOffset) {
-			rangeColumns = sliceset.Add(rangeColumns, columns...)
-		} else {
-			otherColumns = append(otherColumns, columns...)
-		}
+	search := &searches[index]
+	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
+	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
+	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)
+	if scan.isOutputCompared {
+		search.TestedColumns = sliceset.Add(search.TestedColumns, scan.columns...)
 	}
-	return sliceset.Subtract(rangeColumns, otherColumns)
-}
-
-// searchesUniqueKey reports whether a unique key of root is among lookupColumns, or among the columns that the scan compares for equality.
-func (a *access) searchesUniqueKey(root *catalog.Table, lookupColumns []string) bool {
-	var equatedColumns []string
-	for _, conjunct := range a.conjuncts {
-		conjunct.visit(func(comparison *term) {
-			if comparison.operator == filter.OperatorIn {
-				equatedColumns = append(equatedColumns, comparison.attribute.Name)
-			}
-		})
-	}
-	return slices.ContainsFunc(root.UniqueKeys, func(key []string) bool {
-		// A row with a NULL has no key. A search of a key of one column is taken for one by equality.
-		mayFindNull := len(key) > 1 && slices.ContainsFunc(key, func(name string) bool { return !root.Columns[root.FindColumn(name)].IsNotNull })
-		return sliceset.ContainsAll(lookupColumns, key) && !mayFindNull || sliceset.ContainsAll(equatedColumns, key)
-	})
+	return searches
 }
 
 // generatesValues reports whether two executions on equal data can compute different values, apart from the time.

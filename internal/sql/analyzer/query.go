@@ -145,6 +145,9 @@ func (a *analyzer) analyzeSetOperation(query *pg.SelectStmt, env environment) *r
 	for _, current := range left.columns {
 		output.columns = append(output.columns, &column{name: current.name})
 	}
+	if query.Op == pg.SetOperation_SETOP_EXCEPT {
+		a.recordSubtraction(left, right, output)
+	}
 	return output
 }
 
@@ -159,6 +162,9 @@ func (a *analyzer) analyzeValues(rows []*pg.Node, env environment) *relation {
 				output.columns = append(output.columns, &column{isGenerated: true, isDefault: true})
 			}
 			result := output.columns[index]
+			if len(rows) == 1 {
+				result.identity = a.identifyValue(cell, env)
+			}
 			result.isGenerated = result.isGenerated && value.isGenerated
 			result.isDefault = result.isDefault && cell.GetSetToDefault() != nil
 			result.mayBeDefault = result.mayBeDefault || cell.GetSetToDefault() != nil
@@ -188,6 +194,7 @@ func (a *analyzer) analyzeTargets(targets []*pg.Node, env environment) *relation
 		}
 		if !isStar(target.Val) {
 			value := *a.analyzeValue(target.Val, env)
+			value.identity = a.identifyValue(target.Val, env)
 			value.name = cmp.Or(target.Name, getOutputName(target.Val))
 			output.columns = append(output.columns, &value)
 			continue

@@ -25,6 +25,8 @@ type relation struct {
 	isTable bool
 	// temporaryName is set for a temporary table.
 	temporaryName string
+	// identity is the prefix of [column.identity] for its unknown columns. A copy of the relation has none.
+	identity string
 }
 
 func newOpenRelation() *relation { return &relation{hasUnknownWidth: true} }
@@ -75,6 +77,7 @@ func (r *relation) getColumn(name string) *column {
 // be renamed and made nullable by itself.
 func (r *relation) copyRelation() *relation {
 	result := *r
+	result.identity = ""
 	result.columns = make([]*column, len(r.columns))
 	for index, current := range r.columns {
 		copied := *current

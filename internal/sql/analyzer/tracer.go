@@ -134,6 +134,7 @@ func (a *Analysis) Finish(ctx context.Context, session Session, observedTables [
 		addTracedRowLockReads(result, a.tracer.recorder.Queries)
 		untrackedKinds = observed.untrackedKinds
 	}
+	a.describeTracedScans(result)
 	if !a.IsOpaque() {
 		return result, nil
 	}

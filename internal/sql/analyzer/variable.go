@@ -1,6 +1,7 @@
 package analyzer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -54,6 +55,7 @@ func (c *column) assignValues(source *column) {
 	}
 	c.access = values.access
 	c.attribute = values.attribute
+	c.identity = cmp.Or(c.identity, source.identity)
 	c.isMarked = true
 }
 

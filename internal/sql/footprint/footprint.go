@@ -44,6 +44,10 @@ type Footprint struct {
 	IsOpaque bool `json:"is_opaque,omitempty"`
 	// IsTraced is true if a trace has replaced some of the predicted reads.
 	IsTraced bool `json:"is_traced,omitempty"`
+	// UnscannedTables lists root tables that no traced code has scanned or collided with. HiddenScanTables
+	// lists those that code which the analysis does not see may have scanned. Only a rehearsal has these fields.
+	UnscannedTables  []uint32 `json:"-"`
+	HiddenScanTables []uint32 `json:"-"`
 	// TrackedTables lists leaf tables whose changed keys a watch of the footprint
 	// retains. The caller may set it before the footprint is watched.
 	TrackedTables []uint32 `json:"tracked_tables,omitempty"`

@@ -3,7 +3,6 @@ package overwritetest
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 )
 
@@ -143,9 +142,7 @@ func drawScenario(random *rand.Rand, plan Plan) scenario {
 }
 
 func (s *scenario) addStatement(assigned assignment, form statementForm, rows string) {
-	// An upsert needs a key. Without one, a row that the file deletes and inserts has no identity: see TestRebuiltRowWithoutAUniqueKeyIsNotInsertedAgain.
-	followsDelete := slices.ContainsFunc(s.statements, func(earlier statement) bool { return strings.HasPrefix(earlier.sql, "DELETE") })
-	if s.table == "keyless_items" && strings.HasPrefix(form.template, insertTemplate) && (followsDelete || strings.Contains(form.template, "ON CONFLICT")) {
+	if s.table == "keyless_items" && strings.Contains(form.template, "ON CONFLICT") { // An upsert needs a key.
 		form = PlainForms[0]
 	}
 	replacer := strings.NewReplacer("{table}", s.table, "{column}", assigned.column, "{value}", assigned.value, "{condition}", assigned.condition, "{rows}", rows)

@@ -51,7 +51,7 @@ type Plan struct {
 	Forms            Forms
 	NeedsKey         bool
 	DefaultCaseCount int
-	// HasSpecialCases adds half as many cases with partial indexes, a second key, a directive for a partition, or a write in a trigger's condition.
+	// HasSpecialCases adds as many cases with partial indexes, a second key, a directive for a partition, a write in a trigger's condition, or an insert that no unique key identifies.
 	HasSpecialCases bool
 	// IsStricter allows it to refuse what an execution as written passes.
 	IsStricter bool
@@ -131,6 +131,7 @@ func (f *Fixture) Execute(program *execution.Program, earlyCount int) execution.
 		require.NoError(f.t, transaction.GetOutcome().Overwrites.CompareRows())
 		transaction.Restore(transaction.Checkpoint())
 	}
+	require.NoError(f.t, transaction.GetOutcome().Overwrites.VerifySearchedRows(ctx, f.Session.GetConnection()))
 	return transaction.GetOutcome()
 }
 
@@ -145,7 +146,9 @@ func (f *Fixture) VerifyPlan(plan Plan) {
 	for seed := *firstSeed; int(seed-*firstSeed)-counts[resultSkipped] < requiredCount; seed++ {
 		counts[f.verifyCase(plan, seed, drawScenario(rand.New(rand.NewPCG(seed, 0)), plan))]++
 		if plan.HasSpecialCases && seed%2 == 0 {
-			counts["special case: "+f.verifyCase(plan, seed, drawSpecialScenario(rand.New(rand.NewPCG(seed, 1))))]++
+			counts["special case: "+f.verifyCase(plan, seed, drawSpecialScenario(rand.New(rand.NewPCG(seed, 1)), specialCases))]++
+		} else if plan.HasSpecialCases {
+			counts["reinsertion case: "+f.verifyCase(plan, seed, drawSpecialScenario(rand.New(rand.NewPCG(seed, 1)), reinsertionCases))]++
 		}
 		require.Less(f.t, counts[resultSkipped], 5*requiredCount, "the plan applies to too few cases")
 	}

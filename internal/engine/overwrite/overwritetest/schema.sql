@@ -39,3 +39,12 @@ BEGIN
   RETURN false;
 END $$;
 CREATE TRIGGER stamp AFTER UPDATE ON conditional_items FOR EACH ROW WHEN (NEW.id = 1 AND reset_second_item()) EXECUTE FUNCTION stamp_item();
+
+-- Its only unique key is generated.
+CREATE TABLE numbered_items (LIKE items, number serial PRIMARY KEY);
+
+CREATE TABLE split_items (LIKE items) PARTITION BY RANGE (tier);
+CREATE TABLE negative_items PARTITION OF split_items FOR VALUES FROM (MINVALUE) TO (0);
+CREATE TABLE nonnegative_items PARTITION OF split_items DEFAULT;
+CREATE UNIQUE INDEX ON negative_items (id);
+CREATE UNIQUE INDEX ON nonnegative_items (id);

@@ -11,8 +11,17 @@ import (
 // firstPartitionBound is the least id that the partition first_items lacks.
 const firstPartitionBound = 3
 
-func drawSpecialScenario(random *rand.Rand) scenario {
-	drawCase := drawElement(random, drawPartitionDirective, drawUnrelatedInsert, drawWriteInTriggerCondition, drawWriteOfArchivedRows, drawReplacedRank, drawNestedConstants)
+// specialCase sets the table and the statements of drawn, and returns a prefix of the columns that customers update.
+type specialCase func(random *rand.Rand, drawn *scenario) string
+
+var (
+	specialCases = []specialCase{drawPartitionDirective, drawUnrelatedInsert, drawWriteInTriggerCondition, drawWriteOfArchivedRows, drawReplacedRank, drawNestedConstants}
+	// reinsertionCases insert into a table whose unique keys do not identify a deleted row.
+	reinsertionCases = []specialCase{drawSearchedInsert, drawSearchedInsert, drawSearchedInsert, drawRebuild, drawUpsertIntoPartitions}
+)
+
+func drawSpecialScenario(random *rand.Rand, cases []specialCase) scenario {
+	drawCase := drawElement(random, cases...)
 	drawn := scenario{emptyColumn: "updated_at"}
 	column := drawCase(random, &drawn)
 	drawn.customerSQL += drawCustomerWrite(random, drawn.table, column) + "; " + drawCustomerWrite(random, drawn.table, column)
@@ -20,13 +29,11 @@ func drawSpecialScenario(random *rand.Rand) scenario {
 	case "ranked_items": // The first row gets another id, by which the oracle could not follow it.
 		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "ranked_items WHERE id = 1", "ranked_items WHERE id = 2")
 		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "WHERE id = 1 AND", "WHERE id = 2 AND")
-	case "archived_items":
+	case "archived_items", "split_items":
 		drawn.customerSQL = strings.ReplaceAll(drawn.customerSQL, "WHERE id =", "WHERE tier >= 0 AND id =")
 	}
 	return drawn
 }
-
-// Each of the following functions sets the table and the statements of drawn, and returns a prefix of the columns that customers update.
 
 func drawPartitionDirective(random *rand.Rand, drawn *scenario) string {
 	assigned := drawElement(random, proposalAssignments...)
@@ -87,4 +94,52 @@ func drawNestedConstants(random *rand.Rand, drawn *scenario) string {
 	value := drawElement(random, "CASE i.id WHEN 4 THEN 115 ELSE 105 END", "i.balance + 5")
 	drawn.addStatement(assignment{"balance", value, "true", false}, drawElement(random, AllForms[:2]...), "true")
 	return "status"
+}
+
+// absenceTests are true if {table} has no row with the id n.
+var absenceTests = []string{
+	`NOT EXISTS (SELECT FROM {table} WHERE id = n)`,
+	`NOT EXISTS (SELECT FROM {table} WHERE id::text = n::text)`,
+	`NOT EXISTS (SELECT FROM {table} WHERE id = n OR id = -n)`,
+	`NOT EXISTS (SELECT FROM {table} WHERE id BETWEEN n AND n + 0.5)`,
+	`NOT EXISTS (SELECT FROM {table} t WHERE (to_jsonb(t) ->> 'id')::int = n)`,
+	`NOT EXISTS (SELECT FROM {table} t JOIN item_rates r ON t.id = n * r.id)`,
+	`n NOT IN (SELECT id FROM {table})`,
+	`n <> ALL (ARRAY(SELECT id FROM {table}))`,
+	`(SELECT count(*) FILTER (WHERE id = n) FROM {table}) = 0`,
+}
+
+// searchedInsertTemplates insert the ids that meet {test}. A greater rate changes those ids.
+var searchedInsertTemplates = []string{
+	`INSERT INTO {table} (id, tier) SELECT n, 0 FROM {ids} WHERE {test}`,
+	`SELECT execute_item_command($sql$INSERT INTO {table} (id, tier) SELECT n, 0 FROM {ids} WHERE {test}$sql$)`,
+	`DO $$ DECLARE n int; BEGIN FOR n IN SELECT m FROM {ids} (m) LOOP IF {test} THEN INSERT INTO {table} (id, tier) VALUES (n, 0); END IF; END LOOP; END $$`,
+	`WITH missing AS (SELECT n FROM {ids} WHERE {test}) INSERT INTO {table} (id, tier) SELECT n, 0 FROM missing`,
+}
+
+func drawSearchedInsert(random *rand.Rand, drawn *scenario) string {
+	drawn.table = drawElement(random, "keyless_items", "numbered_items")
+	ids := drawElement(random, `generate_series(1, 5) n`, `generate_series(1, `+selectRate+`) n`, `generate_series(`+selectRate+` % 2 + 1, 4 + `+selectRate+` % 2) n`)
+	sql := strings.NewReplacer("{test}", drawElement(random, absenceTests...), "{ids}", ids).Replace(drawElement(random, searchedInsertTemplates...))
+	drawn.statements = []statement{{sql: strings.ReplaceAll(sql, "{table}", drawn.table)}}
+	drawn.customerSQL = drawElement(random, "", `UPDATE item_rates SET rate = 6; `)
+	return ""
+}
+
+// drawRebuild deletes rows, and inserts their ids again.
+func drawRebuild(random *rand.Rand, drawn *scenario) string {
+	drawn.table = drawElement(random, "keyless_items", "numbered_items")
+	lastID := 1 + random.IntN(4)
+	drawn.statements = []statement{
+		{sql: fmt.Sprintf(`DELETE FROM %s WHERE id <= %d`, drawn.table, lastID)},
+		{sql: fmt.Sprintf(`INSERT INTO %s (id, tier) SELECT generate_series(1, %d), 0`, drawn.table, lastID)},
+	}
+	return ""
+}
+
+// drawUpsertIntoPartitions inserts each id into two partitions that have unique indexes of their own.
+func drawUpsertIntoPartitions(_ *rand.Rand, drawn *scenario) string {
+	drawn.table = "split_items"
+	drawn.statements = []statement{{sql: `INSERT INTO split_items (id, tier) SELECT * FROM generate_series(1, 5) id, generate_series(-1, 0) tier ON CONFLICT DO NOTHING`}}
+	return ""
 }

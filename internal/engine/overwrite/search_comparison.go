@@ -1,0 +1,223 @@
+package overwrite
+
+// This file is the landing's part of searches.go.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/syntax"
+)
+
+// ComparesSearchedRows reports whether a search of root can make an insert into it break the rule.
+func (r *Rule) ComparesSearchedRows(root *catalog.Table) bool {
+	if r.Baseline != nil {
+		return len(r.bindSearches(root)) > 0
+	}
+	return r.mayInsert(root) && !r.allowsTable(root) && (r.Analysis.HasHiddenReads || len(r.Analysis.Inserts[root.QualifiedName].Searches) > 0)
+}
+
+// bindSearches returns the searches that can refuse a landing's insert into root. One without a comparable list covers no group.
+func (r *Rule) bindSearches(root *catalog.Table) (searches []*boundSearch) {
+	if r.Baseline == nil || !r.mayInsert(root) || r.allowsTable(root) {
+		return nil
+	}
+	var rehearsed []SearchBaseline
+	if table := r.Baseline.findTable(root); table != nil {
+		rehearsed = slices.Clip(table.Searches)
+	}
+	for _, search := range r.Analysis.Inserts[root.QualifiedName].Searches {
+		isRehearsed := slices.ContainsFunc(rehearsed, func(other SearchBaseline) bool {
+			return !other.IsHidden && slices.Equal(other.EquatedColumns, search.EquatedColumns)
+		})
+		if !isRehearsed {
+			rehearsed = append(rehearsed, *r.newSearchBaseline(root, search))
+		}
+	}
+	for index := range rehearsed {
+		bound, format := r.bindSearch(root, &rehearsed[index])
+		if format != bound.Format {
+			bound, _ = r.bindSearch(root, r.newSearchBaseline(root, bound.Search))
+		}
+		if bound.canRefuse() && !r.allowsColumns(root, bound.DirectiveColumns) {
+			searches = append(searches, bound)
+		}
+	}
+	return searches
+}
+
+// searchedPair is a hashPair of one search. For a group, its second hash is zero.
+type searchedPair struct {
+	search *boundSearch
+	pair   hashPair
+}
+
+func (p searchedPair) getGroup() searchedPair {
+	clear(p.pair[keyHashBytes:])
+	return p
+}
+
+// listRows returns the listed rows of the group of p.
+func (p searchedPair) listRows() hashPairList {
+	return p.search.RowHashes.selectPairs(p.pair[:keyHashBytes])
+}
+
+// unverifiedInsert is the first insert into a group with listed rows that the rehearsal did not make.
+type unverifiedInsert struct {
+	groupValues []value
+	violation   *violation
+}
+
+// searchComparison has at most one entry for each hash of the baseline.
+type searchComparison struct {
+	// insertCounts counts the inserts that equal one of the rehearsal.
+	insertCounts map[searchedPair]int
+	// ownRowCounts counts the listed rows that the landing has updated or deleted itself.
+	ownRowCounts map[searchedPair]int
+	// unverifiedInserts is by group.
+	unverifiedInserts map[searchedPair]unverifiedInsert
+}
+
+func newSearchComparison() searchComparison {
+	return searchComparison{insertCounts: map[searchedPair]int{}, ownRowCounts: map[searchedPair]int{}, unverifiedInserts: map[searchedPair]unverifiedInsert{}}
+}
+
+func (c searchComparison) clone() searchComparison {
+	return searchComparison{insertCounts: maps.Clone(c.insertCounts), ownRowCounts: maps.Clone(c.ownRowCounts), unverifiedInserts: maps.Clone(c.unverifiedInserts)}
+}
+
+// recordOwnSearchedRow takes the values of a row before the landing's first write.
+func (r *Recorder) recordOwnSearchedRow(root *table, row []value) {
+	for _, search := range root.searches {
+		pair := search.hashRow(row, search.rowColumns)
+		if len(search.RowHashes.selectPairs(pair[:])) > 0 {
+			r.comparison.searches.ownRowCounts[searchedPair{search, pair}]++
+		}
+	}
+}
+
+// compareSearchedInsert takes a row that the landing inserts into leaf.
+func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row []value) {
+	state := r.comparison.searches
+	for _, search := range root.searches {
+		insert := searchedPair{search, search.hashRow(row, search.insertColumns)}
+		hasListedRows := len(insert.listRows()) > 0
+		if !hasListedRows && search.CoveredGroups.IsAll() || matchesAll(search.DirectiveColumns, func(name string) bool { return r.rule.hasDirective(leaf, name) }) {
+			continue
+		}
+		if state.insertCounts[insert] < search.InsertHashes.selectPairs(insert.pair[:]).countPairs() {
+			state.insertCounts[insert]++
+			continue
+		}
+		found := &violation{table: root, key: root.formatRowKey(row), insertion: insertionAfterUnverifiedSearch}
+		for _, name := range search.DirectiveColumns {
+			found.columns = append(found.columns, column{name: name})
+		}
+		found.current = row[max(0, root.FindColumn(search.DirectiveColumns[0]))]
+		groupValues := (&insertedKey{columns: search.groupColumns}).selectValues(row)
+		switch {
+		case !search.coversGroup(groupValues):
+			r.comparison.untracked.addViolation(found)
+		case hasListedRows:
+			state.unverifiedInserts[insert.getGroup()] = unverifiedInsert{groupValues, found}
+		}
+		r.comparison.summary = nil
+	}
+}
+
+// coversGroup reports whether s.RowHashes has every row that had groupValues.
+func (s *boundSearch) coversGroup(groupValues []value) bool {
+	index := slices.Index(s.GroupColumns, s.MaximumColumn)
+	return index >= 0 && s.groupColumns[index].isAbove(groupValues[index], s.Maximum) || isMatch(s.CoveredGroups, func() []string { return s.GroupColumns }, groupValues)
+}
+
+// HasUnverifiedInserts reports whether [Recorder.VerifySearchedRows] can change the result of [Recorder.Check].
+func (r *Recorder) HasUnverifiedInserts() bool {
+	return len(r.comparison.searches.unverifiedInserts) > 0
+}
+
+// VerifySearchedRows lets each insert so far pass if no listed row of its group is gone. querier is in
+// the transaction that made the inserts, or sees none of its writes. It sends no query unless an insert needs one.
+func (r *Recorder) VerifySearchedRows(ctx context.Context, querier catalog.Querier) error {
+	state := r.comparison.searches
+	groups := map[*boundSearch][]searchedPair{}
+	for group := range state.unverifiedInserts {
+		r.comparison.summary = nil
+		if state.hasAllRows(group, nil) {
+			delete(state.unverifiedInserts, group)
+		} else {
+			groups[group.search] = append(groups[group.search], group)
+		}
+	}
+	for _, searched := range groups {
+		err := state.verifyGroups(ctx, querier, searched)
+		if err != nil {
+			return fmt.Errorf("read the rows that the change has searched for: %w", err)
+		}
+	}
+	return nil
+}
+
+// verifyGroups takes the keys of c.unverifiedInserts that belong to one search.
+func (c searchComparison) verifyGroups(ctx context.Context, querier catalog.Querier, groups []searchedPair) error {
+	if len(groups) > maxVerifiedRows {
+		return nil
+	}
+	search := groups[0].search
+	condition := search.ListedRows.FormatSQL()
+	for position, grouped := range search.groupColumns {
+		var literals []string
+		for _, group := range groups {
+			if cell := c.unverifiedInserts[group].groupValues[position]; !cell.isNull {
+				literals = append(literals, syntax.QuoteLiteral(cell.text))
+			}
+		}
+		name := syntax.QuoteIdentifier(grouped.name)
+		test := fmt.Sprintf("%s IN (%s)", name, strings.Join(append(literals, "NULL"), ", "))
+		if len(literals) < len(groups) {
+			test += " OR " + name + " IS NULL"
+		}
+		condition = fmt.Sprintf("(%s) AND (%s)", condition, test)
+	}
+	root := c.unverifiedInserts[groups[0]].violation.table
+	scanner := &keySearch{querier: querier, root: root.Table, rowLimit: minListedRows, keyLimit: minListedRows}
+	pairs, isListed, err := search.listRowHashes(ctx, scanner, condition)
+	if err != nil || !isListed {
+		return err
+	}
+	liveCounts := make(map[hashPair]int, len(pairs))
+	for _, pair := range pairs {
+		liveCounts[pair]++
+	}
+	for _, group := range groups {
+		insert := c.unverifiedInserts[group]
+		insert.violation = new(*insert.violation)
+		insert.violation.insertion = insertionAfterRemovedRow
+		c.unverifiedInserts[group] = insert
+		if c.hasAllRows(group, liveCounts) {
+			delete(c.unverifiedInserts, group)
+		}
+	}
+	return nil
+}
+
+// hasAllRows reports whether each listed row of group is among liveCounts, or among the rows that the landing has written.
+func (c searchComparison) hasAllRows(group searchedPair, liveCounts map[hashPair]int) bool {
+	rows := group.listRows()
+	equalCount := 0
+	for index := range rows.countPairs() {
+		pair := rows.getPair(index)
+		if index > 0 && pair != rows.getPair(index-1) {
+			equalCount = 0
+		}
+		equalCount++
+		if equalCount > liveCounts[pair]+c.ownRowCounts[searchedPair{group.search, pair}] {
+			return false
+		}
+	}
+	return true
+}

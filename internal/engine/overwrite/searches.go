@@ -1,0 +1,360 @@
+package overwrite
+
+// This file and search_comparison.go protect the rows that a change searches for before an insert, as in INSERT ... WHERE NOT EXISTS.
+//
+// The rehearsal lists the rows that a search can find. An insert that the rehearsal did not make passes only
+// if all of them still exist, with the same values in the tested columns. That needs no knowledge of the search.
+// If the analysis proves that it equates columns with the inserted values, only the group of rows with those values counts.
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pgland/pgland/internal/base/sliceset"
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
+)
+
+// maxVerifiedRows limits the rows of one search that a landing reads again, inside its fence.
+const maxVerifiedRows = 10_000
+
+// Search stands for scans of a table that can decide an insert into it.
+type Search struct {
+	// EquatedColumns lists columns in which each row that they find has the inserted values.
+	EquatedColumns []string `json:"equated_columns,omitempty"`
+	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read.
+	TestedColumns []string `json:"tested_columns,omitempty"`
+	UsedColumns   []string `json:"-"`
+	// Rows covers the rows that they find in any execution. Only a rehearsal needs it.
+	Rows filter.Filter `json:"-"`
+	// IsHidden is true for the scans of code that the analysis does not see.
+	IsHidden bool `json:"is_hidden,omitempty"`
+}
+
+// SearchBaseline describes the rows that a [Search] could find at the rehearsal.
+type SearchBaseline struct {
+	Search
+	// GroupColumns, RowColumns and InsertColumns list the columns that identify a group, a row and an insert.
+	GroupColumns  []string `json:"group_columns,omitempty"`
+	RowColumns    []string `json:"row_columns,omitempty"`
+	InsertColumns []string `json:"insert_columns,omitempty"`
+	// Format describes their types.
+	Format string `json:"format"`
+	// DirectiveColumns lists the columns whose directives allow every insert. An empty name stands for the whole table.
+	DirectiveColumns []string `json:"directive_columns"`
+	// ListedRows is the condition of the rows in RowHashes, which has all rows of the groups in CoveredGroups.
+	ListedRows    filter.Filter `json:"listed_rows,omitzero"`
+	CoveredGroups filter.Filter `json:"covered_groups,omitzero"`
+	RowHashes     hashPairList  `json:"row_hashes,omitempty"`
+	// InsertHashes has the group and the InsertColumns of each row that the rehearsal inserted.
+	InsertHashes hashPairList `json:"insert_hashes,omitempty"`
+	// Maximum, unless it is empty, is the canonical form of the greatest value of MaximumColumn in the rows that RowHashes lacks.
+	MaximumColumn string `json:"maximum_column,omitempty"`
+	Maximum       string `json:"maximum,omitempty"`
+}
+
+func (s *SearchBaseline) canRefuse() bool { return len(s.RowHashes) > 0 || !s.CoveredGroups.IsAll() }
+
+// hashPair has the hash of a group, and that of one of its rows.
+type hashPair [2 * keyHashBytes]byte
+
+func newHashPair(groupHash, rowHash uint64) (pair hashPair) {
+	binary.BigEndian.PutUint64(pair[:], groupHash)
+	binary.BigEndian.PutUint64(pair[keyHashBytes:], rowHash)
+	return pair
+}
+
+// hashPairList has sorted values of hashPair, which can repeat.
+type hashPairList []byte
+
+func newHashPairList(pairs []hashPair) (list hashPairList) {
+	slices.SortFunc(pairs, func(left, right hashPair) int { return bytes.Compare(left[:], right[:]) })
+	for _, pair := range pairs {
+		list = append(list, pair[:]...)
+	}
+	return list
+}
+
+func (l hashPairList) countPairs() int { return len(l) / len(hashPair{}) }
+
+func (l hashPairList) getPair(index int) hashPair { return hashPair(l[index*len(hashPair{}):]) }
+
+// selectPairs returns the pairs that begin with prefix.
+func (l hashPairList) selectPairs(prefix []byte) hashPairList {
+	findBound := func(minimum int) int {
+		return len(hashPair{}) * sort.Search(l.countPairs(), func(index int) bool {
+			return bytes.Compare(l[index*len(hashPair{}):][:len(prefix)], prefix) >= minimum
+		})
+	}
+	return l[findBound(0):findBound(1)]
+}
+
+// boundSearch is a [SearchBaseline] with the columns of a root table. It is immutable.
+type boundSearch struct {
+	*SearchBaseline
+	groupColumns  []column
+	rowColumns    []column
+	insertColumns []column
+}
+
+// bindSearch also returns the current value of [SearchBaseline.Format].
+func (r *Rule) bindSearch(root *catalog.Table, rehearsed *SearchBaseline) (bound *boundSearch, format string) {
+	bindColumns := func(names []string) []column {
+		key := r.newInsertedKey(root, selectExistingColumns(root, names), false, false)
+		format += key.format
+		return key.columns
+	}
+	bound = &boundSearch{SearchBaseline: rehearsed}
+	bound.groupColumns = bindColumns(rehearsed.GroupColumns)
+	bound.rowColumns = bindColumns(rehearsed.RowColumns)
+	bound.insertColumns = bindColumns(rehearsed.InsertColumns)
+	return bound, format
+}
+
+// selectExistingColumns returns those of names that root has, in their order.
+func selectExistingColumns(root *catalog.Table, names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return root.FindColumn(name) < 0 })
+}
+
+// hashRow returns the hashes of the group of row and of its columns. A group ignores case and trailing spaces, as a search can.
+func (s *boundSearch) hashRow(row []value, columns []column) hashPair {
+	var encoded []byte
+	for _, grouped := range s.groupColumns {
+		text := row[grouped.index].text
+		if canonical, isCanonical := grouped.class.Canonicalize([]byte(text)); isCanonical {
+			text = string(canonical)
+		}
+		encoded = appendField(encoded, strings.ToLower(strings.ToUpper(strings.TrimSpace(text))))
+	}
+	groupHash := xxhash.Sum64(encoded)
+	encoded = encoded[:0]
+	for _, hashed := range columns {
+		encoded = append(appendField(encoded, row[hashed.index].text), 0)
+		if row[hashed.index].isNull {
+			encoded[len(encoded)-1] = 1
+		}
+	}
+	return newHashPair(groupHash, xxhash.Sum64(encoded))
+}
+
+// listRowHashes returns the hashes of the rows that meet condition, and that the transaction has not written. It returns false if scanner cannot list them cheaply.
+func (s *boundSearch) listRowHashes(ctx context.Context, scanner *keySearch, condition string) (pairs []hashPair, isListed bool, err error) {
+	isListed, err = scanner.isCheap(ctx, condition)
+	if err != nil || !isListed {
+		return nil, false, err
+	}
+	row := make([]value, len(scanner.root.Columns))
+	isListed, err = scanner.scanUnwrittenRows(ctx, s.RowColumns, condition, func(values []value) {
+		for position, hashed := range s.rowColumns {
+			row[hashed.index] = values[position]
+		}
+		pairs = append(pairs, s.hashRow(row, s.rowColumns))
+	})
+	return pairs, isListed, err
+}
+
+// rehearsedRows has the rows of one root table that a rehearsal has written. Only its footprint says which columns matter.
+type rehearsedRows struct {
+	// old has each row before its first write.
+	old      []version
+	inserted []version
+	// isTruncated is true if old omits a row.
+	isTruncated bool
+}
+
+func (r *Recorder) recordRehearsedRow(root *table, row version, isInserted bool) {
+	if !root.keepsRows {
+		return
+	}
+	rows := r.rehearsedRows[root.OID]
+	switch {
+	case r.rehearsedRowBytes > r.rule.Limits.TrackedBytes:
+		rows.isTruncated = rows.isTruncated || !isInserted
+	case isInserted:
+		rows.inserted = append(rows.inserted, row)
+	default:
+		rows.old = append(rows.old, row)
+	}
+	r.rehearsedRowBytes += versionBytes + len(row.record)
+	r.rehearsedRows[root.OID] = rows
+}
+
+// listExecutedSearches returns the searches of root in the rehearsal with the footprint executed.
+func (r *Rule) listExecutedSearches(root *catalog.Table, executed *footprint.Footprint) []Search {
+	if !r.ComparesSearchedRows(root) {
+		return nil
+	}
+	searches := slices.Clone(r.Analysis.Inserts[root.QualifiedName].Searches)
+	if !slices.Contains(executed.HiddenScanTables, root.OID) {
+		return searches
+	}
+	hidden := Search{IsHidden: true}
+	for _, read := range executed.Reads {
+		if isSearchOf(root, read, executed) && read.Method != footprint.MethodPredicted {
+			hidden.TestedColumns = sliceset.Add(hidden.TestedColumns, slices.Concat(read.Columns, read.Filter.ListColumns())...)
+			if read.HasAllColumns {
+				hidden.TestedColumns = root.ListColumnNames()
+			}
+		}
+	}
+	return append(searches, hidden)
+}
+
+func isSearchOf(root *catalog.Table, read footprint.Read, executed *footprint.Footprint) bool {
+	return executed.Tables[read.Table].RootOID == root.OID && isReadOfChange(read) && !read.IgnoresInserts
+}
+
+// findReadRows returns a superset of the rows of root that the change has read.
+func findReadRows(root *catalog.Table, executed *footprint.Footprint) filter.Filter {
+	filters := map[footprint.Method][]filter.Filter{}
+	for _, read := range executed.Reads {
+		if isSearchOf(root, read, executed) {
+			filters[read.Method] = append(filters[read.Method], read.Filter)
+		}
+	}
+	traced := filter.And(filter.Or(filters[footprint.MethodPredicted]...), filter.Or(filters[footprint.MethodObserved]...))
+	return filter.Or(append(filters[""], traced)...).Project(func(name string) bool { return root.FindColumn(name) >= 0 })
+}
+
+// newSearchBaseline returns a baseline that covers no group.
+func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBaseline {
+	described := &SearchBaseline{Search: search, CoveredGroups: filter.None()}
+	inserts := r.Analysis.Inserts[root.QualifiedName]
+	for _, definition := range root.Columns {
+		name := definition.Name
+		hasKnownEquality := definition.IsDeterministic && (keyClasses[definition.OutputFunction] != "" || definition.OutputFunction == "citextout")
+		isGrouped := hasKnownEquality && slices.Contains(search.EquatedColumns, name)
+		isTested := isGrouped || slices.Contains(search.TestedColumns, name)
+		isUsed := isTested || slices.Contains(search.UsedColumns, name)
+		kind := getValueKind(definition)
+		// Another execution gives the same insert another value in such a column.
+		isVolatile := slices.Contains(inserts.GeneratedColumns, name) || kind == kindTimestamp || kind == kindTimestampWithZone ||
+			r.Analysis.HasHiddenWrites && definition.HasDefault && slices.Contains(root.Key, name)
+		if isGrouped {
+			described.GroupColumns = append(described.GroupColumns, name)
+		}
+		if isTested || slices.Contains(root.Key, name) || len(root.Key) == 0 && (isUsed || len(search.TestedColumns) == 0) {
+			described.RowColumns = append(described.RowColumns, name)
+		}
+		if !isVolatile && (isTested || isUsed && len(search.EquatedColumns) == 0) {
+			described.InsertColumns = append(described.InsertColumns, name)
+		}
+	}
+	switch {
+	case len(described.GroupColumns) > 0:
+		described.DirectiveColumns = described.GroupColumns
+	case len(described.InsertColumns) > 0:
+		described.DirectiveColumns = described.InsertColumns
+	default:
+		described.DirectiveColumns = []string{""}
+	}
+	_, described.Format = r.bindSearch(root, described)
+	return described
+}
+
+// describeSearch lists all rows that search can find, or if they are too many, those that the rehearsal has read.
+func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search Search, executed *footprint.Footprint) (SearchBaseline, error) {
+	root := r.getTable(keys.root)
+	described := r.rule.newSearchBaseline(root.Table, search)
+	bound, _ := r.rule.bindSearch(root.Table, described)
+	written := r.rehearsedRows[root.OID]
+	if search.IsHidden && !slices.Contains(keys.insertedOIDs, root.OID) { // Hidden code rarely inserts into the other tables that it scans.
+		return *described, nil
+	}
+	scanner := *keys
+	if len(described.GroupColumns) == 0 {
+		scanner.keyLimit = maxVerifiedRows
+	}
+	described.ListedRows = search.Rows.Project(func(name string) bool { return root.FindColumn(name) >= 0 })
+	coveredGroups := filter.All()
+	pairs, isListed, err := bound.listRowHashes(ctx, &scanner, described.ListedRows.FormatSQL())
+	if err == nil && !isListed {
+		readRows := filter.And(described.ListedRows, findReadRows(root.Table, executed))
+		coveredGroups = readRows.Project(func(name string) bool { return slices.Contains(described.GroupColumns, name) })
+		pairs, isListed, err = bound.listRowHashes(ctx, &scanner, readRows.FormatSQL())
+		if len(described.GroupColumns) == 0 {
+			coveredGroups = filter.All()
+			described.ListedRows = readRows
+		}
+	}
+	if err != nil {
+		return *described, err
+	}
+	oldPairs, err := bound.hashVersions(root, written.old, described.ListedRows, bound.rowColumns)
+	if err != nil {
+		return *described, err
+	}
+	described.RowHashes = newHashPairList(append(pairs, oldPairs...))
+	if isListed && !written.isTruncated {
+		described.CoveredGroups = coveredGroups
+	}
+	if !described.canRefuse() {
+		return *described, nil
+	}
+	if !described.CoveredGroups.IsAll() { // No query can then pass an insert that differs only by a generated key.
+		var generatedNames []string
+		err = keys.querier.QueryRow(ctx, listGeneratedKeysSQL, root.OID, keys.insertedOIDs).Scan(&generatedNames)
+		if err != nil {
+			return *described, err
+		}
+		described.InsertColumns = sliceset.Subtract(described.InsertColumns, generatedNames)
+		bound, described.Format = r.rule.bindSearch(root.Table, described)
+	}
+	insertPairs, err := bound.hashVersions(root, written.inserted, filter.All(), bound.insertColumns)
+	described.InsertHashes = newHashPairList(insertPairs)
+	if err == nil && !described.CoveredGroups.IsAll() && !written.isTruncated {
+		err = bound.setMaximum(ctx, keys)
+	}
+	return *described, err
+}
+
+// listGeneratedKeysSQL returns the columns of the table $1 that are, or refer to, a key with a default in one of the tables $2.
+const listGeneratedKeysSQL = `SELECT ARRAY(SELECT own.attname::pg_catalog.text
+	FROM pg_catalog.pg_constraint c, ROWS FROM (pg_catalog.unnest(conkey), pg_catalog.unnest(coalesce(confkey, conkey))) numbers (own_number, key_number),
+	  pg_catalog.pg_attribute own, pg_catalog.pg_attribute keyed
+	WHERE conrelid OPERATOR(pg_catalog.=) $1 AND contype OPERATOR(pg_catalog.=) ANY ('{p,f}')
+	  AND own.attrelid OPERATOR(pg_catalog.=) conrelid AND own.attnum OPERATOR(pg_catalog.=) own_number
+	  AND keyed.attrelid OPERATOR(pg_catalog.=) (CASE WHEN confkey IS NULL THEN conrelid ELSE confrelid END) AND keyed.attnum OPERATOR(pg_catalog.=) key_number
+	  AND keyed.attrelid OPERATOR(pg_catalog.=) ANY ($2::pg_catalog.oid[]) AND (keyed.atthasdef OR keyed.attidentity OPERATOR(pg_catalog.<>) ''))`
+
+// hashVersions returns the result of hashRow for each of versions that can match rows.
+func (s *boundSearch) hashVersions(root *table, versions []version, rows filter.Filter, columns []column) (pairs []hashPair, err error) {
+	matchValues := bindFilter(rows, root.ListColumnNames())
+	for _, current := range versions {
+		row, err := root.parseVersion(current)
+		if err != nil {
+			return nil, err
+		}
+		if matchValues(row) != filter.False {
+			pairs = append(pairs, s.hashRow(row, columns))
+		}
+	}
+	return pairs, nil
+}
+
+// listIndexedColumnsSQL returns the columns with which the whole B-tree indexes of the table $1 begin.
+const listIndexedColumnsSQL = `SELECT ARRAY(SELECT attname::pg_catalog.text FROM pg_catalog.pg_index
+	JOIN pg_catalog.pg_attribute ON attrelid OPERATOR(pg_catalog.=) indrelid AND attnum OPERATOR(pg_catalog.=) indkey[0]
+	WHERE indrelid OPERATOR(pg_catalog.=) $1 AND indisvalid AND indpred IS NULL AND pg_catalog.pg_index_column_has_property(indexrelid, 1, 'orderable'))`
+
+// setMaximum sets s.Maximum if an index begins with an ordered column of the group.
+func (s *boundSearch) setMaximum(ctx context.Context, keys *keySearch) error {
+	var indexedNames []string
+	err := keys.querier.QueryRow(ctx, listIndexedColumnsSQL, keys.root.OID).Scan(&indexedNames)
+	index := slices.IndexFunc(s.groupColumns, func(grouped column) bool {
+		return grouped.class.IsOrdered() && slices.Contains(indexedNames, grouped.name)
+	})
+	if err != nil || index < 0 {
+		return err
+	}
+	s.MaximumColumn = s.groupColumns[index].name
+	s.Maximum, err = keys.findMaximum(ctx, s.groupColumns[index])
+	return err
+}

@@ -1,0 +1,29 @@
+# A deleted row returned behind each form of search that the analysis lacked
+
+Found by an independent model tester.
+
+**Symptom.** A landing inserted again a row that a customer had deleted, if the search was in dynamic SQL, by a JSON field, by a generated column, with `OR`, or through a new parent row.
+So did a file that deletes and inserts rows without a unique key, and an upsert under indexes of single partitions. Conversely, an insert after `GROUP BY ... HAVING` was refused although nothing was deleted,
+and so was a plain insert into a large table beside a trigger in C or an `EXCEPTION` block.
+
+**Cause.** The rule guessed from the SQL which columns identify a row, and passed the insert if no listed row had its values there. Each wrong guess lost a write, and three rounds had each added cases.
+
+**Fix.** The default is reversed. The rehearsal lists the rows that a search can find. An insert that the rehearsal did not make passes only if all of them still exist, which the landing reads.
+The analysis can only narrow that to the rows with the inserted values, where it proves that the search and the insert use the same expression (`equalities.go`). The cases for ranges, lists, the clock,
+anti-joins, nullable keys and released values are deleted. Whether hidden code searches a table comes from the trace and the session's scan counters.
+A change that deletes and inserts without a unique key must repeat all of the rehearsal's deletes. A partition's own key is rehearsed only for that partition.
+
+**Rejected.**
+
+| Design | Why not |
+| --- | --- |
+| Refuse every unrehearsed insert after a search | Any signup refuses an idempotent backfill. |
+| Only the query, without the analysis | It runs in the fence, so it cannot read a large table. |
+| Compare only the number of inserts | A deleted source row hides a deleted target row. |
+| Mark deletes in the customers' triggers | It costs every delete, and misses a soft delete. |
+| Only the change feed | A change of leader is a gap, and an update has no old values. |
+
+**Cost.** A search without a proven equality refuses unrehearsed inserts beyond 10,000 rows, and within them after any delete. The evidence format is 7.
+
+**Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
+`TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, and the reinsertion cases of `overwritetest`.
