@@ -236,6 +236,27 @@ func TestReadsThatPlansOmitConflict(t *testing.T) {
 	}
 }
 
+func TestCollisionWithARowThatIsInsertedAndDeletedConflicts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE jobs (id serial PRIMARY KEY, user_id int NOT NULL UNIQUE, note text); INSERT INTO jobs (user_id) VALUES (2)`)
+	f.method = footprint.MethodObserved
+	for _, test := range []struct {
+		writes       map[int]string
+		hasConflicts bool
+	}{
+		{map[int]string{beforeChange: "INSERT INTO jobs (user_id) VALUES (1)", beforeSeal: "DELETE FROM jobs WHERE user_id = 1"}, true},
+		{map[int]string{beforeChange: "INSERT INTO jobs (user_id) VALUES (1)", beforeSeal: "INSERT INTO jobs (user_id) VALUES (3)"}, false},
+	} {
+		_, conflicts, err := f.sealLive(t, hideSQL("INSERT INTO jobs (user_id) VALUES (1) ON CONFLICT DO NOTHING"), defaultProbeRows, func(moment int) {
+			if test.writes[moment] != "" {
+				f.Exec(t, test.writes[moment])
+			}
+		})
+		require.NoError(t, err)
+		assert.Equal(t, test.hasConflicts, len(conflicts) > 0, test.writes)
+	}
+}
+
 func TestTraceNarrowsSchemaObjects(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, paymentsSchema)

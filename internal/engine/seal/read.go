@@ -199,6 +199,8 @@ func (r *watchedRead) findCause(bound *binding, row *rowChange) cause {
 		recorded = r.findRecordedRow(row.getKeyHash())
 	}
 	switch {
+	case recorded == nil && mayHaveMatched && r.IgnoresInserts && matchesNow == filter.False: // The execution can have read a row that was inserted after the baseline.
+		return causeRemoved
 	case recorded == nil && matchesNow == filter.False:
 		return 0
 	case recorded == nil:

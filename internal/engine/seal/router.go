@@ -62,7 +62,7 @@ func chooseRoute(read footprint.Read, identity []string) route {
 		}
 		return largest
 	}
-	if keys := findValueSet(identity); !keys.IsAll() || read.Baseline == nil {
+	if keys := findValueSet(identity); !keys.IsAll() || read.Baseline == nil || read.IgnoresInserts {
 		return route{values: keys}
 	}
 	return route{values: findValueSet(read.Filter.ListColumns()), usesBaseline: true}
