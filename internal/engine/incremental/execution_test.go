@@ -75,6 +75,42 @@ func TestCommitDuringExecutionIsStaleOnlyIfItChangesTheResult(t *testing.T) {
 	}
 }
 
+// MERGE does not lock a row to which no action applies, so a customer can change that row back before the commit.
+func TestMergeIsStaleAfterARowChangesAndChangesBack(t *testing.T) {
+	t.Parallel()
+	const merge = `MERGE INTO accounts a USING rates r ON r.tier = a.tier `
+	for name, testCase := range map[string]struct{ clause, firstSQL, secondSQL string }{
+		"matched":     {`WHEN MATCHED AND balance > 0 THEN UPDATE SET balance = balance + rate`, `UPDATE accounts SET balance = 0`, `UPDATE accounts SET balance = 100`},
+		"not matched": {`WHEN NOT MATCHED THEN INSERT VALUES (r.tier, r.tier, rate)`, `INSERT INTO accounts VALUES (2, 2, 0)`, `DELETE FROM accounts WHERE id = 2`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := pgtest.NewDatabase(t)
+			database.Exec(t, `
+				CREATE TABLE accounts (id int PRIMARY KEY, tier int, balance int); INSERT INTO accounts VALUES (1, 1, 100);
+				CREATE TABLE rates (tier int PRIMARY KEY, rate int); INSERT INTO rates VALUES (1, 5), (2, 6)`)
+			landing := database.Connect(t)
+			customer := database.Connect(t)
+			analysis, err := relational.Analyze(t.Context(), landing, merge+testCase.clause)
+			require.NoError(t, err)
+			view := NewView(lowerStored(t, analysis), time.Now())
+			require.NoError(t, view.Scan(t.Context(), NewSessionReader(customer)))
+
+			pgtest.Execute(t, customer, testCase.firstSQL)
+			rows, _ := landing.Query(t.Context(), view.FormatExecution(view.ListKeys()))
+			entries, err := CollectRows(rows)
+			require.NoError(t, err)
+			pgtest.Execute(t, customer, testCase.secondSQL)
+
+			var executed Result
+			executed.Add(entries)
+			require.NoError(t, view.Scan(t.Context(), NewSessionReader(customer)))
+			missing, stale := view.Compare(executed)
+			require.Positive(t, len(missing)+len(stale))
+		})
+	}
+}
+
 // An update of an unread column reorders the tied rows, but must not make the restricted statement spare all of them.
 func TestTiesAreBrokenAlikeInEveryEvaluation(t *testing.T) {
 	t.Parallel()

@@ -12,11 +12,12 @@ import (
 var unparsedTypeNames = []string{"pg_catalog.record", "pg_catalog._record", "pg_catalog.unknown", "pg_catalog.void", "pg_catalog.regproc", "pg_catalog.regoper"}
 
 // CanUseEntries reports whether [Keys.Entries] replaces a join, a group or a subquery of the source.
+// MERGE tests the target's current rows and need not lock them, so its source must come from the same snapshot.
 func (t *Tree) CanUseEntries() bool {
 	known := unite(t.key, t.plan.inputs)
 	isUnparsed := func(column *column) bool { return slices.Contains(unparsedTypeNames, column.dataType.Name) }
 	isPlainScan := len(t.listScans()) <= 1 && len(t.listKeepers()) == 0 && !t.rows.getNode().hasGroups
-	return t.IsWrite() && !isPlainScan && !isOrdered(t.plan.source) && !t.insertsInImplicitOrder() &&
+	return t.IsWrite() && !t.plan.isMerge && !isPlainScan && !isOrdered(t.plan.source) && !t.insertsInImplicitOrder() &&
 		sliceset.ContainsAll(known, t.listLocators()) && !slices.ContainsFunc(known, isUnparsed)
 }
 
