@@ -44,3 +44,34 @@ func TestReportListsTheWrittenColumnFirstWithItsDirective(t *testing.T) {
 	h.execute(`UPDATE wallets SET status = 'frozen' WHERE id = 1`)
 	h.landWithReason(allowed.ID, "")
 }
+
+// The rehearsal cannot list these tables, so only the change feed shows that nobody has deleted a row.
+func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.waitForSQL("SELECT is_feed_streaming FROM pgland.leader")
+	h.execute(`CREATE TABLE holders (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+		CREATE TABLE holder_totals (holder_id uuid PRIMARY KEY, amount int);
+		CREATE TABLE jobs (id serial PRIMARY KEY, payload jsonb);
+		ALTER TABLE holder_totals ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY is_visible ON holder_totals USING (true);
+		INSERT INTO holders SELECT gen_random_uuid() FROM generate_series(1, 30);
+		INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM generate_series(1, 12000) id`)
+	for _, test := range []struct{ source, harmlessSQL, removalSQL string }{
+		{
+			`INSERT INTO holder_totals SELECT id, 0 FROM holders ON CONFLICT DO NOTHING`,
+			`UPDATE holder_totals SET amount = 1`, `DELETE FROM holder_totals WHERE holder_id = (SELECT id FROM holders LIMIT 1)`,
+		},
+		{
+			`INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM holders WHERE id::text NOT IN (SELECT payload ->> 'holder' FROM jobs)`,
+			`INSERT INTO jobs (payload) VALUES ('{"holder": 0}')`, `UPDATE jobs SET payload = '{"holder": 0}' WHERE id = 12001`,
+		},
+	} {
+		source := "-- pgland:drift max 1000\n" + test.source
+		for customerSQL, reason := range map[string]model.Reason{test.harmlessSQL: "", test.removalSQL: model.ReasonOverwrite} {
+			h.landWithReason(h.rehearseAfter("", source).ID, "")
+			rehearsed := h.rehearseAfter("", source)
+			h.execute(`INSERT INTO holders DEFAULT VALUES; ` + customerSQL)
+			h.landWithReason(rehearsed.ID, reason)
+		}
+	}
+}

@@ -11,6 +11,7 @@ and so was a plain insert into a large table beside a trigger in C or an `EXCEPT
 **Fix.** The default is reversed. The rehearsal lists the rows that a search can find. An insert that the rehearsal did not make passes only if all of them still exist, which the landing reads.
 The analysis can only narrow that to the rows with the inserted values, where it proves that the search and the insert use the same expression (`equalities.go`). The cases for ranges, lists, the clock,
 anti-joins, nullable keys and released values are deleted. Whether hidden code searches a table comes from the trace and the session's scan counters.
+Where there is no list, of rows or of keys, the insert passes if the change feed shows no removal from the table.
 A change that deletes and inserts without a unique key must repeat all of the rehearsal's deletes. A partition's own key is rehearsed only for that partition.
 
 **Rejected.**
@@ -23,7 +24,9 @@ A change that deletes and inserts without a unique key must repeat all of the re
 | Mark deletes in the customers' triggers | It costs every delete, and misses a soft delete. |
 | Only the change feed | A change of leader is a gap, and an update has no old values. |
 
-**Cost.** A search without a proven equality refuses unrehearsed inserts beyond 10,000 rows, and within them after any delete. The evidence format is 7.
+The first version refused two ledger proposals of the corpus, whose inserts have a new transfer's identifier and so never equalled the rehearsal's. Foreign keys did not show that column, but its values do.
+
+**Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. The evidence format is 7.
 
 **Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
-`TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, and the reinsertion cases of `overwritetest`.
+`TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, `TestUnlistedInsertLandsUnlessARowWasRemoved`, and the reinsertion cases of `overwritetest`.

@@ -42,6 +42,8 @@ type landingJob struct {
 	store.Job
 	requestedAt   time.Time
 	first, newest *watchedRehearsal
+	// authorPoint is the branch point of the overwrite rule's baseline. For a part, that is from its series or migration.
+	authorPoint model.BranchPoint
 	// unsavedAttempts are not yet in the proposal's history.
 	unsavedAttempts []model.Attempt
 	// contention includes Job.Contention. It leaves out the time spent waiting for a quorum or for other proposals.
@@ -97,6 +99,7 @@ func (j *landingJob) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	j.authorPoint = j.first.report.BranchPoint
 	err = j.applySeriesLimits(ctx, &request)
 	if err != nil {
 		return err
@@ -105,6 +108,13 @@ func (j *landingJob) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	since, err := convertBranchPoint(j.authorPoint)
+	if err != nil {
+		return err
+	}
+	removals := j.watches.index.WatchRemovals(since)
+	defer removals.Close()
+	request.TestRemoval = removals.MayHaveRemoval
 	if file.Drift.None {
 		request.VerifyInFence = func(ctx context.Context) error { return requireNoConflict(ctx, j.first) }
 		if err := request.VerifyInFence(ctx); err != nil {

@@ -150,12 +150,13 @@ func (j *landingJob) applyMigrationLimits(ctx context.Context, request *landing.
 	return nil
 }
 
-// loadApprovedChange returns what the migration's rehearsal has recorded for the job's part.
+// loadApprovedChange returns what the migration's rehearsal has recorded for the job's part, and sets j.authorPoint.
 func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, error) {
 	stored, err := j.Store.GetRehearsal(ctx, j.SeriesID, 1)
 	if err != nil {
 		return rehearsedChange{}, err
 	}
+	j.authorPoint = stored.Report.BranchPoint
 	var several struct {
 		Changes   map[int]rehearsedChange             `json:"migration_changes"`
 		Sequences map[int]execution.SequencePositions `json:"migration_sequences"`

@@ -94,8 +94,9 @@ func offerSeries(refusal *model.Refusal, predicted *model.Plan) {
 
 // seriesRehearsal is what the landings of parts need from the rehearsal that was approved.
 type seriesRehearsal struct {
-	result   model.Result
-	baseline overwrite.Baseline
+	result      model.Result
+	baseline    overwrite.Baseline
+	branchPoint model.BranchPoint
 }
 
 func (t *term) loadSeriesRehearsal(ctx context.Context, id string) (*seriesRehearsal, error) {
@@ -109,7 +110,7 @@ func (t *term) loadSeriesRehearsal(ctx context.Context, id string) (*seriesRehea
 		return nil, err
 	}
 	evidence, err := rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
-	return &seriesRehearsal{result: stored.Report.Result, baseline: evidence.Baseline}, err
+	return &seriesRehearsal{result: stored.Report.Result, baseline: evidence.Baseline, branchPoint: stored.Report.BranchPoint}, err
 }
 
 // applySeriesLimits measures a part's drift and overwrites from the rehearsal of its series, and requires an unchanged key.
@@ -130,6 +131,7 @@ func (j *landingJob) applySeriesLimits(ctx context.Context, request *landing.Req
 	request.VerifyDefinitions = getKeyRange(j.Job).Key.VerifySignature
 	request.AuthorEvidence = new(*request.AuthorEvidence)
 	request.AuthorEvidence.Baseline = rehearsed.baseline
+	j.authorPoint = rehearsed.branchPoint
 	guard := j.getMoveGuard(j.SeriesID)
 	keyRange := getKeyRange(j.Job)
 	request.VerifyBeforeCommit = func(ctx context.Context, querier catalog.Querier) error {

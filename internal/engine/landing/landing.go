@@ -9,6 +9,7 @@ import (
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/plan"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -26,6 +27,8 @@ type Request struct {
 	AuthorEvidence *rehearsal.Evidence
 	// OldestRunningXID is that of execution.Program.
 	OldestRunningXID string
+	// TestRemoval is optional. Without it, the overwrite rule refuses each insert for which it has no list of rows.
+	TestRemoval overwrite.RemovalTest
 	// AuthorRows is optional. See execution.Options.RehearsedRows.
 	AuthorRows rowlog.Dictionary
 	// Evidence is from the newest rehearsal.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/model"
 )
 
@@ -32,10 +33,20 @@ func (l *Landing) getOverwriteAnalysis(ctx context.Context, tables *catalog.Cata
 
 // verifyInserts sends the queries that the overwrite rule needs for inserts that the rehearsal did not make.
 func (a *attempt) verifyInserts(ctx context.Context) error {
-	if a.request.Staged != nil {
-		return a.request.Staged.VerifyInserts(ctx, a.session.GetConnection())
+	var testRemoval overwrite.RemovalTest
+	if a.request.TestRemoval != nil {
+		testRemoval = func(ctx context.Context, table footprint.Table, columnNames []string) (mayHaveRemoval bool, err error) {
+			err = a.limitFeedWait(ctx, func(ctx context.Context) (err error) {
+				mayHaveRemoval, err = a.request.TestRemoval(ctx, table, columnNames)
+				return err
+			})
+			return mayHaveRemoval, err
+		}
 	}
-	return a.transaction.GetOutcome().Overwrites.VerifySearchedRows(ctx, a.session.GetConnection())
+	if a.request.Staged != nil {
+		return a.request.Staged.VerifyInserts(ctx, a.session.GetConnection(), testRemoval)
+	}
+	return a.transaction.GetOutcome().Overwrites.VerifyInserts(ctx, a.session.GetConnection(), testRemoval)
 }
 
 // reviewOverwrite returns err, unless that is an overwrite that another attempt may

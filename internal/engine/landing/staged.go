@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/fence"
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
@@ -41,7 +42,7 @@ type Staged interface {
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps. It may call sendBatch too.
 	QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFencedSteps func()) error
 	// VerifyInserts completes the overwrite rule for the rows of that repair.
-	VerifyInserts(ctx context.Context, querier catalog.Querier) error
+	VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval overwrite.RemovalTest) error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
 	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
 )
 
 // Baseline has the values that a rehearsal found and left in the rows that it updated or
@@ -30,6 +31,8 @@ type TableBaseline struct {
 	Keys []KeyBaseline `json:"keys,omitempty"`
 	// Searches has the rows that searches before an insert could find.
 	Searches []SearchBaseline `json:"searches,omitempty"`
+	// FeedTable is for a [RemovalTest]. It can be nil.
+	FeedTable *footprint.Table `json:"feed_table,omitempty"`
 	// RebuiltRowCount is the number of deleted rows if the rehearsal also inserted rows, and no unique key says which of those replaces which.
 	RebuiltRowCount int64 `json:"rebuilt_row_count,omitempty"`
 

@@ -19,6 +19,8 @@ type comparison struct {
 	assignedKeys map[keyValue]*violation
 	// searches is for the tables with a [boundSearch].
 	searches searchComparison
+	// unlistedInserts has the violations that a [RemovalTest] can withdraw.
+	unlistedInserts map[unlistedRows]unlistedInserts
 	// unrehearsedDeleteCounts has, by root OID, the number of deleted rows that the rehearsal did not write.
 	unrehearsedDeleteCounts map[uint32]int64
 	// summary is the last result of summarizeViolations, or nil if that is outdated.
@@ -40,7 +42,7 @@ func newComparison() comparison {
 	return comparison{
 		uncomparedIndexes: map[int]bool{}, violations: map[int]*violation{}, untracked: violationSummary{},
 		duplicates: map[duplicateKey]duplicateRows{}, assignedKeys: map[keyValue]*violation{},
-		searches: newSearchComparison(), unrehearsedDeleteCounts: map[uint32]int64{},
+		searches: newSearchComparison(), unlistedInserts: map[unlistedRows]unlistedInserts{}, unrehearsedDeleteCounts: map[uint32]int64{},
 	}
 }
 
@@ -48,7 +50,7 @@ func (c *comparison) clone() comparison {
 	return comparison{
 		uncomparedIndexes: maps.Clone(c.uncomparedIndexes), violations: maps.Clone(c.violations),
 		untracked: maps.Clone(c.untracked), duplicates: maps.Clone(c.duplicates), assignedKeys: maps.Clone(c.assignedKeys), summary: c.summary,
-		searches: c.searches.clone(), unrehearsedDeleteCounts: maps.Clone(c.unrehearsedDeleteCounts),
+		searches: c.searches.clone(), unlistedInserts: maps.Clone(c.unlistedInserts), unrehearsedDeleteCounts: maps.Clone(c.unrehearsedDeleteCounts),
 	}
 }
 

@@ -394,7 +394,10 @@ func (r *Recorder) recordNewKeys(insert Write) error {
 		return err
 	}
 	if r.rule.Baseline != nil {
-		if found := r.findReinsertion(root, insert.Table, row); found != nil {
+		found := r.findReinsertion(root, insert.Table, row)
+		if found != nil && found.insertion == insertionOfUnknownKey {
+			r.comparison.addUnlistedInsert(found, root.listCollidingColumns(found.columns))
+		} else if found != nil {
 			r.comparison.untracked.addViolation(found)
 			r.comparison.summary = nil
 		}

@@ -59,12 +59,9 @@ func (r *Recorder) CheckRebuiltTables(result model.Result) error {
 		if rehearsed == nil || rehearsed.RebuiltRowCount == 0 || r.rule.allowsTable(root) {
 			continue
 		}
-		index := slices.IndexFunc(result.Tables, func(counts model.TableResult) bool { return counts.Table == root.QualifiedName })
-		if index < 0 || result.Tables[index].Inserted == 0 {
-			continue
-		}
-		deletedCount := result.Tables[index].Deleted - r.comparison.unrehearsedDeleteCounts[root.OID]
-		if deletedCount < rehearsed.RebuiltRowCount {
+		counts := findTableResult(result, root)
+		deletedCount := counts.Deleted - r.comparison.unrehearsedDeleteCounts[root.OID]
+		if counts.Inserted > 0 && deletedCount < rehearsed.RebuiltRowCount {
 			return &model.Refusal{
 				Reason: model.ReasonOverwrite, Table: root.QualifiedName,
 				Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and without a unique key its inserts may restore a row that someone has deleted since",

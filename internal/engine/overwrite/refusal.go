@@ -78,6 +78,9 @@ func (r *Recorder) summarizeViolations() violationSummary {
 	for _, insert := range r.comparison.searches.unverifiedInserts {
 		summary.addViolation(insert.violation)
 	}
+	for _, inserts := range r.comparison.unlistedInserts {
+		inserts.addTo(summary)
+	}
 	r.comparison.summary = summary
 	return summary
 }

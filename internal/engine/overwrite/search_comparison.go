@@ -121,7 +121,7 @@ func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row [
 		groupValues := (&insertedKey{columns: search.groupColumns}).selectValues(row)
 		switch {
 		case !search.coversGroup(groupValues):
-			r.comparison.untracked.addViolation(found)
+			r.comparison.addUnlistedInsert(found, search.RowColumns)
 		case hasListedRows:
 			state.unverifiedInserts[insert.getGroup()] = unverifiedInsert{groupValues, found}
 		}
@@ -135,14 +135,8 @@ func (s *boundSearch) coversGroup(groupValues []value) bool {
 	return index >= 0 && s.groupColumns[index].isAbove(groupValues[index], s.Maximum) || isMatch(s.CoveredGroups, func() []string { return s.GroupColumns }, groupValues)
 }
 
-// HasUnverifiedInserts reports whether [Recorder.VerifySearchedRows] can change the result of [Recorder.Check].
-func (r *Recorder) HasUnverifiedInserts() bool {
-	return len(r.comparison.searches.unverifiedInserts) > 0
-}
-
-// VerifySearchedRows lets each insert so far pass if no listed row of its group is gone. querier is in
-// the transaction that made the inserts, or sees none of its writes. It sends no query unless an insert needs one.
-func (r *Recorder) VerifySearchedRows(ctx context.Context, querier catalog.Querier) error {
+// verifySearchedRows lets each insert so far pass if no listed row of its group is gone. If it cannot read those rows, the insert becomes an unlisted one.
+func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Querier) error {
 	state := r.comparison.searches
 	groups := map[*boundSearch][]searchedPair{}
 	for group := range state.unverifiedInserts {
@@ -157,6 +151,12 @@ func (r *Recorder) VerifySearchedRows(ctx context.Context, querier catalog.Queri
 		err := state.verifyGroups(ctx, querier, searched)
 		if err != nil {
 			return fmt.Errorf("read the rows that the change has searched for: %w", err)
+		}
+	}
+	for group, insert := range state.unverifiedInserts {
+		if insert.violation.insertion == insertionAfterUnverifiedSearch {
+			r.comparison.addUnlistedInsert(insert.violation, group.search.RowColumns)
+			delete(state.unverifiedInserts, group)
 		}
 	}
 	return nil
@@ -184,8 +184,7 @@ func (c searchComparison) verifyGroups(ctx context.Context, querier catalog.Quer
 		condition = fmt.Sprintf("(%s) AND (%s)", condition, test)
 	}
 	root := c.unverifiedInserts[groups[0]].violation.table
-	scanner := &keySearch{querier: querier, root: root.Table, rowLimit: minListedRows, keyLimit: minListedRows}
-	pairs, isListed, err := search.listRowHashes(ctx, scanner, condition)
+	pairs, isListed, err := search.listRowHashes(ctx, newLandingScanner(querier, root.Table), condition)
 	if err != nil || !isListed {
 		return err
 	}

@@ -20,10 +20,20 @@ import (
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
+	"github.com/pgland/pgland/model"
 )
 
-// maxVerifiedRows limits the rows of one search that a landing reads again, inside its fence.
-const maxVerifiedRows = 10_000
+const (
+	// maxVerifiedRows limits the listed rows of one search that a landing reads again, inside its fence. Customers can add as many.
+	maxVerifiedRows = 10_000
+	// maxVerificationCost is keySearch.costLimit for that query. It allows a scan of about 50,000 rows.
+	maxVerificationCost = 2500
+)
+
+// newLandingScanner returns a keySearch with the limits of a fence.
+func newLandingScanner(querier catalog.Querier, root *catalog.Table) *keySearch {
+	return &keySearch{querier: querier, root: root, rowLimit: 2 * maxVerifiedRows, keyLimit: 2 * maxVerifiedRows, costLimit: maxVerificationCost}
+}
 
 // Search stands for scans of a table that can decide an insert into it.
 type Search struct {
@@ -265,7 +275,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	described := r.rule.newSearchBaseline(root.Table, search)
 	bound, _ := r.rule.bindSearch(root.Table, described)
 	written := r.rehearsedRows[root.OID]
-	if search.IsHidden && !slices.Contains(keys.insertedOIDs, root.OID) { // Hidden code rarely inserts into the other tables that it scans.
+	if search.IsHidden && keys.insertedCount == 0 { // Hidden code rarely inserts into the other tables that it scans.
 		return *described, nil
 	}
 	scanner := *keys
@@ -298,14 +308,16 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	if !described.canRefuse() {
 		return *described, nil
 	}
-	if !described.CoveredGroups.IsAll() { // No query can then pass an insert that differs only by a generated key.
-		var generatedNames []string
-		err = keys.querier.QueryRow(ctx, listGeneratedKeysSQL, root.OID, keys.insertedOIDs).Scan(&generatedNames)
-		if err != nil {
-			return *described, err
-		}
-		described.InsertColumns = sliceset.Subtract(described.InsertColumns, generatedNames)
+	isVerifiable := described.CoveredGroups.IsAll()
+	if isVerifiable && len(described.GroupColumns) == 0 {
+		isVerifiable, err = newLandingScanner(keys.querier, root.Table).isCheap(ctx, described.ListedRows.FormatSQL())
+	}
+	if err == nil && !isVerifiable { // No query could pass an insert that differs only by a generated key.
+		described.InsertColumns, err = omitGeneratedKeys(root, described.InsertColumns, written.inserted, keys.generatedKeys)
 		bound, described.Format = r.rule.bindSearch(root.Table, described)
+	}
+	if err != nil {
+		return *described, err
 	}
 	insertPairs, err := bound.hashVersions(root, written.inserted, filter.All(), bound.insertColumns)
 	described.InsertHashes = newHashPairList(insertPairs)
@@ -315,14 +327,42 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	return *described, err
 }
 
-// listGeneratedKeysSQL returns the columns of the table $1 that are, or refer to, a key with a default in one of the tables $2.
-const listGeneratedKeysSQL = `SELECT ARRAY(SELECT own.attname::pg_catalog.text
-	FROM pg_catalog.pg_constraint c, ROWS FROM (pg_catalog.unnest(conkey), pg_catalog.unnest(coalesce(confkey, conkey))) numbers (own_number, key_number),
-	  pg_catalog.pg_attribute own, pg_catalog.pg_attribute keyed
-	WHERE conrelid OPERATOR(pg_catalog.=) $1 AND contype OPERATOR(pg_catalog.=) ANY ('{p,f}')
-	  AND own.attrelid OPERATOR(pg_catalog.=) conrelid AND own.attnum OPERATOR(pg_catalog.=) own_number
-	  AND keyed.attrelid OPERATOR(pg_catalog.=) (CASE WHEN confkey IS NULL THEN conrelid ELSE confrelid END) AND keyed.attnum OPERATOR(pg_catalog.=) key_number
-	  AND keyed.attrelid OPERATOR(pg_catalog.=) ANY ($2::pg_catalog.oid[]) AND (keyed.atthasdef OR keyed.attidentity OPERATOR(pg_catalog.<>) ''))`
+// listGeneratedKeys returns the set of values that the sampled inserts in result have in a key column with a default.
+func (r *Rule) listGeneratedKeys(result model.Result) map[string]bool {
+	isGenerated := map[string]bool{}
+	for _, root := range r.catalog.Tables {
+		for _, sample := range findTableResult(result, root).Samples {
+			for _, name := range root.Key {
+				if text := sample.After[name]; sample.Before == nil && text != nil && root.Columns[root.FindColumn(name)].HasDefault {
+					isGenerated[*text] = true
+				}
+			}
+		}
+	}
+	return isGenerated
+}
+
+// findTableResult returns zero counts if result has no write to root.
+func findTableResult(result model.Result, root *catalog.Table) model.TableResult {
+	index := slices.IndexFunc(result.Tables, func(counts model.TableResult) bool { return counts.Table == root.QualifiedName })
+	if index < 0 {
+		return model.TableResult{}
+	}
+	return result.Tables[index]
+}
+
+// omitGeneratedKeys returns names without the columns in which one of inserted has a value of generatedKeys.
+func omitGeneratedKeys(root *table, names []string, inserted []version, generatedKeys map[string]bool) ([]string, error) {
+	names = slices.Clone(names)
+	for _, current := range inserted {
+		row, err := root.parseVersion(current)
+		if err != nil {
+			return nil, err
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { return generatedKeys[row[root.FindColumn(name)].text] })
+	}
+	return names, nil
+}
 
 // hashVersions returns the result of hashRow for each of versions that can match rows.
 func (s *boundSearch) hashVersions(root *table, versions []version, rows filter.Filter, columns []column) (pairs []hashPair, err error) {

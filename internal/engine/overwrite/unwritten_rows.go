@@ -3,6 +3,7 @@ package overwrite
 // This file adds to a baseline what the rule needs to know about the rows that the rehearsal did not write.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -58,8 +59,11 @@ type keySearch struct {
 	rowLimit int64
 	keyLimit int
 	inserts  InsertAnalysis
-	// insertedOIDs lists the root tables into which the rehearsal has inserted.
-	insertedOIDs []uint32
+	// costLimit, unless it is zero, replaces rowLimit in isCheap.
+	costLimit int64
+	// insertedCount is that of root in the rehearsal, and generatedKeys the result of [Rule.listGeneratedKeys].
+	insertedCount int64
+	generatedKeys map[string]bool
 	// readRows covers the rows that the change has read. It tests only columns of keys, which have indexes. keyReads has its part for each read.
 	readRows filter.Filter
 	keyReads []filter.Filter
@@ -102,12 +106,7 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 		return fmt.Errorf("count the rows that the rehearsal has read: %w", err)
 	}
 	builder := baselineBuilder{baseline: baseline}
-	var insertedOIDs []uint32
-	for _, root := range r.rule.catalog.Tables {
-		if slices.ContainsFunc(result.Tables, func(counts model.TableResult) bool { return counts.Table == root.QualifiedName && counts.Inserted > 0 }) {
-			insertedOIDs = append(insertedOIDs, root.OID)
-		}
-	}
+	generatedKeys := r.rule.listGeneratedKeys(result)
 	for _, root := range r.rule.catalog.Tables {
 		inserts, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
 		if root.OID != root.RootOID || !hasVisibleInsert && !executed.ReadsTable(root.OID) {
@@ -115,7 +114,7 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 		}
 		search := keySearch{
 			querier: querier, root: root, inserts: inserts, rowLimit: minListedRows + listedRowsPerWrite*result.CountWrites(), keyLimit: r.rule.Limits.KeyCount, readRows: filter.None(),
-			insertedOIDs: insertedOIDs,
+			insertedCount: findTableResult(result, root).Inserted, generatedKeys: generatedKeys,
 		}
 		if r.rule.isSearched(root, executed) {
 			search.rowLimit += min(listedRowsPerWrite*readRowCount, int64(search.keyLimit))
@@ -146,6 +145,9 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 			}
 			rehearsed := builder.getTable(r.getTable(root))
 			rehearsed.Searches = append(rehearsed.Searches, described)
+		}
+		if description, isDescribed := executed.Tables[root.OID]; isDescribed && baseline[root.QualifiedName] != nil {
+			baseline[root.QualifiedName].FeedTable = &description
 		}
 	}
 	r.rule.markRebuiltTables(baseline, result)
@@ -304,6 +306,6 @@ func (s *keySearch) isCheap(ctx context.Context, condition string) (isCheap bool
 	if condition == filter.All().FormatSQL() {
 		return true, nil
 	}
-	err = s.querier.QueryRow(ctx, `SELECT pgland.is_search_cheap($1, $2, $3)`, s.root.OID, condition, s.rowLimit).Scan(&isCheap)
+	err = s.querier.QueryRow(ctx, `SELECT pgland.is_search_cheap($1, $2, $3)`, s.root.OID, condition, cmp.Or(s.costLimit, s.rowLimit)).Scan(&isCheap)
 	return isCheap, err
 }

@@ -157,9 +157,9 @@ type unverifiedWrites struct {
 }
 
 // verifyInserts completes the overwrite rule for b, which querier has executed. Only a batch whose keys are repaired again can omit it.
-func (b *stagingBatch) verifyInserts(ctx context.Context, querier catalog.Querier) error {
+func (b *stagingBatch) verifyInserts(ctx context.Context, querier catalog.Querier, testRemoval overwrite.RemovalTest) error {
 	for _, writes := range b.unverified {
-		err := writes.recorder.VerifySearchedRows(ctx, querier)
+		err := writes.recorder.VerifyInserts(ctx, querier, testRemoval)
 		if err == nil {
 			err = writes.unit.checkOverwrites(writes.recorder, &b.job.program.Overwrites)
 		}
@@ -171,8 +171,8 @@ func (b *stagingBatch) verifyInserts(ctx context.Context, querier catalog.Querie
 }
 
 // VerifyInserts implements [landing.Staged].
-func (s *swap) VerifyInserts(ctx context.Context, querier catalog.Querier) error {
-	return s.repair.verifyInserts(ctx, querier)
+func (s *swap) VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval overwrite.RemovalTest) error {
+	return s.repair.verifyInserts(ctx, querier, testRemoval)
 }
 
 func (u *unit) checkOverwrites(recorder *overwrite.Recorder, rule *overwrite.Rule) error {

@@ -276,7 +276,7 @@ func (b *stagingBatch) send(ctx context.Context, worker *execution.Session) erro
 	}
 	err := worker.GetConnection().SendBatch(ctx, b.Batch).Close()
 	if err == nil {
-		err = b.verifyInserts(ctx, worker.GetConnection())
+		err = b.verifyInserts(ctx, worker.GetConnection(), b.job.request.TestRemoval)
 	}
 	if err != nil {
 		worker.Rollback(ctx)

@@ -131,7 +131,7 @@ func (f *Fixture) Execute(program *execution.Program, earlyCount int) execution.
 		require.NoError(f.t, transaction.GetOutcome().Overwrites.CompareRows())
 		transaction.Restore(transaction.Checkpoint())
 	}
-	require.NoError(f.t, transaction.GetOutcome().Overwrites.VerifySearchedRows(ctx, f.Session.GetConnection()))
+	require.NoError(f.t, transaction.GetOutcome().Overwrites.VerifyInserts(ctx, f.Session.GetConnection(), nil))
 	return transaction.GetOutcome()
 }
 

@@ -1,0 +1,89 @@
+package overwrite
+
+// This file lets an insert pass without a list of rows, if the change feed shows that nobody has removed a row of its table.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
+)
+
+// RemovalTest returns false only if no commit since the first rehearsal has deleted a row of table, or changed it in one of columnNames.
+type RemovalTest func(ctx context.Context, table footprint.Table, columnNames []string) (mayHaveRemoval bool, err error)
+
+// unlistedRows identifies the arguments of a RemovalTest.
+type unlistedRows struct {
+	rootOID    uint32
+	columnList string
+}
+
+// unlistedInserts has the first violations that depend on one unlistedRows, and the number of the others.
+type unlistedInserts struct {
+	columnNames  []string
+	violations   []*violation
+	omittedCount int64
+}
+
+// addUnlistedInsert takes an insert that passes if no row has lost its values in columnNames.
+func (c *comparison) addUnlistedInsert(found *violation, columnNames []string) {
+	rows := unlistedRows{found.table.OID, FormatColumnList(columnNames)}
+	inserts := c.unlistedInserts[rows]
+	inserts.columnNames = columnNames
+	hasListedColumns := slices.ContainsFunc(inserts.violations, func(listed *violation) bool { return slices.Equal(listed.columns, found.columns) })
+	if len(inserts.violations) < maxReportedKeys || !hasListedColumns {
+		inserts.violations = append(slices.Clip(inserts.violations), found)
+	} else {
+		inserts.omittedCount++
+	}
+	c.unlistedInserts[rows] = inserts
+	c.summary = nil
+}
+
+func (u unlistedInserts) addTo(summary violationSummary) {
+	for _, found := range u.violations {
+		summary.addViolation(found)
+	}
+	name := u.violations[0].table.QualifiedName
+	total := summary[name]
+	total.rowCount += u.omittedCount
+	summary[name] = total
+}
+
+// listCollidingColumns returns the columns that decide whether a row collides in keys with keyColumns. Any can decide whether a partial index has it.
+func (t *table) listCollidingColumns(keyColumns []column) []string {
+	if slices.ContainsFunc(t.insertedKeys, func(key insertedKey) bool { return !key.isWhole && slices.Contains(keyColumns, key.columns[0]) }) {
+		return t.ListColumnNames()
+	}
+	return (&insertedKey{columns: keyColumns}).listColumnNames()
+}
+
+// HasUnverifiedInserts reports whether [Recorder.VerifyInserts] can change the result of [Recorder.Check].
+func (r *Recorder) HasUnverifiedInserts() bool {
+	return len(r.comparison.searches.unverifiedInserts)+len(r.comparison.unlistedInserts) > 0
+}
+
+// VerifyInserts lets each insert so far pass if the rows that it may restore still exist. querier is in the transaction
+// that made the inserts, or sees none of its writes. testRemoval can be nil. It uses neither unless an insert needs that.
+func (r *Recorder) VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval RemovalTest) error {
+	err := r.verifySearchedRows(ctx, querier)
+	if err != nil || testRemoval == nil {
+		return err
+	}
+	for rows, inserts := range r.comparison.unlistedInserts {
+		rehearsed := inserts.violations[0].table.rehearsed
+		if rehearsed == nil || rehearsed.FeedTable == nil || rehearsed.OID != rows.rootOID {
+			continue
+		}
+		mayHaveRemoval, err := testRemoval(ctx, *rehearsed.FeedTable, inserts.columnNames)
+		if err != nil {
+			return err
+		}
+		if !mayHaveRemoval {
+			delete(r.comparison.unlistedInserts, rows)
+			r.comparison.summary = nil
+		}
+	}
+	return nil
+}
