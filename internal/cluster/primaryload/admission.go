@@ -71,6 +71,8 @@ func (h *History) FindWaitReason(work Work, limits Limits) string {
 		return commitStallReason
 	case h.hasBacklog():
 		return backlogReason
+	case work.BlocksCustomers && h.hasExhaustedPool(limits):
+		return ExhaustedPoolReason
 	case work.Duration > maxRecoveryWork && h.recovery != nil:
 		return recoveryReason
 	}

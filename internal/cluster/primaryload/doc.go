@@ -6,7 +6,8 @@
 //	History.FindWaitReason   whether a landing attempt may start
 //	History.hasBacklog       whether every landing, try and new rehearsal waits for customers
 //	History.hasCustomerLag   whether staging and repairs wait too
-//	History.isSaturated      whether a landing may attach triggers
+//	History.hasExhaustedPool whether staging and the attempts that block customers wait, whatever the usual state is
+//	History.isSaturated      whether a landing may attach triggers, which [Monitor.MeasureHeadroom] then tests
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
 //	History.hasSlowPageReads whether a dry run must precede a fence

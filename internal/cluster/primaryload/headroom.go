@@ -52,6 +52,8 @@ func (m *Monitor) FindHeadroomShortage() string {
 	case !history.isCurrent():
 	case history.hasBacklog():
 		return backlogReason
+	case history.hasExhaustedPool(m.limits):
+		return ExhaustedPoolReason
 	case history.isSaturated(m.limits):
 		return "the primary has no headroom: customers have recently fallen behind at their current rate"
 	}

@@ -20,7 +20,11 @@ const sampleQuery = `
 	  count(*) FILTER (WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple') AND query_start > now() - interval '100ms'),
 	  count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'DataFileWrite', 'AioIoCompletion')),
 	  (SELECT pg_stat_get_db_blocks_fetched(oid) FROM pg_database WHERE datname = current_database()),
-	  (SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database())
+	  (SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()),
+	  (SELECT coalesce(sum(queued_count), 0)::bigint FROM (
+	    SELECT count(*) FILTER (WHERE state = 'active' AND wait_event_type IN ('Lock', 'LWLock')) AS queued_count
+	    FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')
+	    GROUP BY datid, usesysid, application_name HAVING 3 * count(*) FILTER (WHERE state = 'idle') <= count(*)) pools)
 	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
 // Sample is the state of the primary at one time.
@@ -37,6 +41,9 @@ type Sample struct {
 	RowWaiterCount int
 	// QueueLength omits from those the waits for a long transaction.
 	QueueLength int
+	// QueuedSessionCount counts the running statements that wait for a lock or a lightweight lock, in the pools of which at
+	// most a third is idle. A pool has the sessions with one database, login and application_name.
+	QueuedSessionCount int
 	// PageWaiterCount counts the running statements that wait for a page to be read or evicted.
 	PageWaiterCount int
 	// PageAccessCount grows with each access of the database's pages, and PageReadCount with each that misses shared_buffers.
@@ -61,7 +68,8 @@ func readSample(ctx context.Context, pool *primary.Pool, measuresDelay bool) (Sa
 	batch := &pgx.Batch{}
 	batch.Queue(sampleQuery).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&sample.Timeline, &sample.TransactionCount, &sample.ActiveSessionCount, &sample.RowWaiterCount, &sample.WritingStatements,
-			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength, &sample.PageWaiterCount, &sample.PageAccessCount, &sample.PageReadCount)
+			&sample.CommittingStatements, &sample.Agent, &sample.QueueLength, &sample.PageWaiterCount, &sample.PageAccessCount, &sample.PageReadCount,
+			&sample.QueuedSessionCount)
 	})
 	pool.QueueQuorum(batch, &sample.Quorum)
 	if measuresDelay {

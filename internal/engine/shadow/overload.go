@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// quickHeadroomTimeout is the wait of a landing that has another plan. It outlasts one saturation of the primary.
 	quickHeadroomTimeout = time.Minute
+	// headroomRetryInterval separates two measurements of the headroom, each of which delays customers.
+	headroomRetryInterval = 10 * time.Second
 	// A copy of maxEarlyStopRows or more takes too long to discard it at a saturation, which often has another cause.
 	maxEarlyStopRows = 1_000_000
 	// maxCatchUpWait is short, because the landing can have an open transaction.
@@ -55,9 +58,23 @@ func (l *Landing) waitAfterOverload(ctx context.Context) error {
 
 // waitForHeadroom precedes the creation of the job's triggers.
 func (j *job) waitForHeadroom(ctx context.Context) error {
-	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (string, error) {
-		return j.stager.Load.FindHeadroomShortage(), nil
+	var measuredShortage string
+	var measuredAt time.Time
+	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (shortage string, err error) {
+		shortage = j.stager.Load.FindHeadroomShortage()
+		if shortage != "" || time.Since(measuredAt) < headroomRetryInterval {
+			return cmp.Or(shortage, measuredShortage), nil
+		}
+		measuredShortage, err = j.stager.Load.MeasureHeadroom(ctx, j.blockWriters)
+		measuredAt = time.Now()
+		return measuredShortage, err
 	})
+}
+
+// blockWriters blocks the writers of the swapped table that customers have written most, for primaryload.TrialDuration.
+func (j *job) blockWriters(ctx context.Context) error {
+	_, err := j.control.Exec(ctx, `SELECT pgland_shadow.block_writers($1, $2)`, j.listSwappedOIDs(), primaryload.TrialDuration)
+	return err
 }
 
 // waitForCatchUp precedes a step that the throttle does not pace. A running mirror costs customers more than that step.
