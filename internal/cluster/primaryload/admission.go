@@ -69,10 +69,10 @@ func (h *History) FindWaitReason(work Work, limits Limits) string {
 			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
 	case h.hasStalledCommits(limits):
 		return commitStallReason
-	case h.hasBacklog():
-		return backlogReason
 	case work.BlocksCustomers && h.hasExhaustedPool(limits):
 		return ExhaustedPoolReason
+	case h.hasBacklog():
+		return backlogReason
 	case work.Duration > maxRecoveryWork && h.recovery != nil:
 		return recoveryReason
 	}

@@ -20,12 +20,20 @@ const (
 // protectsLatency is false if l allows a process to wait longer for a CPU than customers may wait, as on a developer's machine.
 func (l Limits) protectsLatency() bool { return l.MaxSchedulingDelay <= maxProtectedDelay }
 
-// hasExhaustedPool is false during a stall, in which sessions wait for one long transaction.
-func (h *History) hasExhaustedPool(limits Limits) bool {
-	samples := h.listRecentSamples(exhaustionWindow)
+// isPoolExhausted reports whether most of samples show an exhausted pool. It is false during a stall, in which sessions wait for one long transaction.
+func isPoolExhausted(samples []Sample, limits Limits) bool {
 	var queuedCounts []int
 	for _, sample := range samples {
 		queuedCounts = append(queuedCounts, sample.QueuedSessionCount)
 	}
 	return limits.protectsLatency() && getQuantile(queuedCounts, 0.5) > maxQueuedSessionCount && getRate(samples, 0) >= minProtectedRate
+}
+
+func (h *History) hasExhaustedPool(limits Limits) bool {
+	return isPoolExhausted(h.listRecentSamples(exhaustionWindow), limits)
+}
+
+// hasExhaustedBaseline is true until the samples of an exhausted pool are too few to affect getBaseline.
+func (h *History) hasExhaustedBaseline(limits Limits) bool {
+	return isPoolExhausted(h.listSamplesFromRate(getRate(h.listRecentSamples(rateWindow), -1)*comparableRateShare), limits)
 }

@@ -54,7 +54,7 @@ func (m *Monitor) FindHeadroomShortage() string {
 		return backlogReason
 	case history.hasExhaustedPool(m.limits):
 		return ExhaustedPoolReason
-	case history.isSaturated(m.limits):
+	case history.isSaturated(m.limits), history.hasExhaustedBaseline(m.limits):
 		return "the primary has no headroom: customers have recently fallen behind at their current rate"
 	}
 	return ""

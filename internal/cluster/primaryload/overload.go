@@ -64,7 +64,9 @@ func (d *OverloadDetector) waitUntil(ctx context.Context, condition func(*Histor
 
 func (d *OverloadDetector) isOverloaded(history *History) bool {
 	isSaturated := history.isSaturated(d.monitor.limits) && history.saturation.startedAt.After(d.first.TakenAt)
-	return (d.StopsEarly && isSaturated) || d.isFallingBehind(history, overloadWindow) || d.isFallingBehind(history, slowOverloadWindow)
+	isExhausted := history.getLastSample().TakenAt.Sub(d.first.TakenAt) >= overloadWindow &&
+		isPoolExhausted(history.listRecentSamples(2*overloadWindow), d.monitor.limits) && history.hasExhaustedPool(d.monitor.limits)
+	return (d.StopsEarly && isSaturated) || isExhausted || d.isFallingBehind(history, overloadWindow) || d.isFallingBehind(history, slowOverloadWindow)
 }
 
 // isFallingBehind requires both a queue and a lower rate. A queue alone is higher demand

@@ -96,7 +96,7 @@ func connectWatchdog(ctx context.Context, database Database) (*watchdog, error) 
 	}
 	// The first poll compiles and plans, which must not happen while a customer waits.
 	_, err = w.connection.Exec(ctx, `SELECT pgland.inspect_locks(0, 0), pgland.find_due_deadlock_check('1s', '0'),
-		pgland.inspect_waits(0, NULL, NULL), pgland.find_possible_deadlock_check('1s', '0')`)
+		pgland.inspect_waits(0, NULL, NULL), pgland.find_possible_deadlock_check('1s', '0', NULL, NULL)`)
 	if err != nil {
 		closeConnection(w.connection)
 		return nil, fmt.Errorf("prepare the watchdog: %w", err)

@@ -70,7 +70,8 @@ BEGIN
     SELECT * FROM locks WHERE pid <> guarded_pid AND NOT granted AND tag IN (SELECT tag FROM locks WHERE pid = guarded_pid) ORDER BY locktype <> 'transactionid'),
   waiters AS MATERIALIZED (
     SELECT * FROM candidates
-    WHERE guarded_pid = ANY (pg_blocking_pids(pid))
+    -- Each call of pg_blocking_pids stops every lock request. Once the transaction has ended, no candidate matches, and all of them need locks.
+    WHERE CASE WHEN guarded_pid = pg_backend_pid() OR NOT pg_try_advisory_xact_lock_shared(watch_key) THEN guarded_pid = ANY (pg_blocking_pids(pid)) END
       -- The creation of a logical replication slot waits for every open transaction.
       AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pid) LIMIT 1),
   own_wait AS MATERIALIZED (
@@ -96,8 +97,14 @@ BEGIN
 END $$;
 
 -- Reading 10,000 locks takes about 6 ms, during which the watchdog cannot act.
-CREATE OR REPLACE FUNCTION pgland.has_large_lock_table() RETURNS boolean LANGUAGE sql
-RETURN (SELECT count(*) > 10000 FROM pg_catalog.pg_lock_status());
+-- wait_starts has the start of each wait by its process ID. Any other wait begins after read_at.
+CREATE OR REPLACE FUNCTION pgland.read_lock_table(OUT is_large boolean, OUT wait_starts jsonb, OUT read_at timestamptz)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  read_at := clock_timestamp();
+  SELECT count(*) > 10000, jsonb_object_agg(pid, coalesce(waitstart, read_at)) FILTER (WHERE NOT granted AND pid IS NOT NULL)
+    INTO is_large, wait_starts FROM pg_lock_status();
+END $$;
 
 -- inspect_locks without a reading of the lock table. It finds no deadlocked_pid and no expected commit, and a wait
 -- begins at the first poll that sees it. previous_since and previous_blocker_pid are results of the previous poll.
@@ -125,13 +132,16 @@ BEGIN
   is_deadlock_check_near := coalesce(waiter_pid, blocker_pid) IS NOT NULL;
 END $$;
 
--- find_due_deadlock_check without a reading of the lock table. Any waiting statement that is old enough counts.
-CREATE OR REPLACE FUNCTION pgland.find_possible_deadlock_check(deadlock_timeout interval, horizon interval) RETURNS integer
+-- find_due_deadlock_check from an earlier result of read_lock_table. Once a wait that began
+-- after read_at can be due, any waiting statement that is old enough counts.
+CREATE OR REPLACE FUNCTION pgland.find_possible_deadlock_check(deadlock_timeout interval, horizon interval, wait_starts jsonb, read_at timestamptz) RETURNS integer
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
     SELECT pid FROM pg_stat_get_activity(NULL)
     WHERE wait_event_type = 'Lock' AND query_start + deadlock_timeout - horizon <= clock_timestamp()
+      AND CASE WHEN clock_timestamp() - read_at BETWEEN interval '0' AND deadlock_timeout - horizon - interval '1ms'
+        THEN (wait_starts ->> pid::text)::timestamptz + deadlock_timeout - clock_timestamp() BETWEEN interval '-10ms' AND horizon ELSE true END
       AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
       AND NOT (pg_get_userbyid(usesysid) = 'pgland' OR starts_with(pg_get_userbyid(usesysid), 'pgland_run_'))
     LIMIT 1);
@@ -176,7 +186,7 @@ DECLARE
   may_cancel boolean;
   is_deadlock_check_near boolean := false;
   waiting_since timestamptz;
-  has_large_lock_table boolean := pgland.has_large_lock_table();
+  lock_table record := pgland.read_lock_table();
   locks_counted_at timestamptz := clock_timestamp();
   is_announced boolean := pgland.announce_guard(guarded_pid, wait_limit);
 BEGIN
@@ -210,7 +220,7 @@ BEGIN
       blocked_time + (polled_at - previous_poll_at) BETWEEN interrupt_limit - interval '8ms' AND least(interrupt_limit + '5ms', wait_limit) - interval '2ms'
       OR cause IS NOT NULL AND EXISTS (SELECT FROM pg_stat_get_activity(guarded_pid) a WHERE a.state = 'idle in transaction' AND state_change < interrupted_at))
     THEN
-      IF has_large_lock_table THEN
+      IF lock_table.is_large THEN
         state := pgland.inspect_waits(guarded_pid, waiting_since, blocker_pid);
       ELSE
         state := pgland.inspect_locks(guarded_pid, watch_key);
@@ -218,7 +228,7 @@ BEGIN
         IF clock_timestamp() - polled_at > interval '8ms' AND polled_at - locks_counted_at > interval '250ms'
           AND cause IS NULL AND state.waiter_pid IS NULL AND NOT state.is_deadlock_check_near
         THEN
-          has_large_lock_table := pgland.has_large_lock_table();
+          lock_table := pgland.read_lock_table();
           locks_counted_at := clock_timestamp();
         END IF;
       END IF;
@@ -251,8 +261,9 @@ BEGIN
     IF cause IS NULL THEN
       -- While the transaction waits, one request for a lock of its own can complete a cycle.
       IF is_deadlock_check_near AND (waiter_pid IS NOT NULL OR state.remaining_time IS NOT NULL OR waiting_since IS NOT NULL) THEN
-        checker_pid := CASE WHEN has_large_lock_table THEN pgland.find_possible_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms')
-                            ELSE pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms') END;
+        checker_pid := CASE WHEN lock_table.is_large
+          THEN pgland.find_possible_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms', lock_table.wait_starts, lock_table.read_at)
+          ELSE pgland.find_due_deadlock_check(current_setting('deadlock_timeout')::interval, '20ms') END;
       END IF;
       IF waiter_pid IS NOT NULL AND waited + greatest(state.remaining_time, '0') >= interrupt_limit THEN
         cause := format('process %s was waiting for a lock that the landing held', waiter_pid);

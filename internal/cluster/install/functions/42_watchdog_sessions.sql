@@ -21,10 +21,14 @@ DECLARE
   blocker record;
 BEGIN
   FOR blocker IN
-    WITH locks AS MATERIALIZED (SELECT pid, granted, waitstart, locktype, mode, transactionid FROM pg_locks WHERE NOT granted OR locktype = 'transactionid'),
+    WITH locks AS MATERIALIZED (
+      SELECT pid, granted, waitstart, locktype, mode, transactionid, relation, mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock') AS is_weak
+      FROM pg_locks WHERE NOT granted OR locktype = 'transactionid' OR pid = ANY (runner_pids)),
+    -- Each call of pg_blocking_pids stops every lock request, and a swap has a waiter for each of customers' sessions. Weak modes do not conflict with each other.
     waits AS MATERIALIZED (
       SELECT * FROM locks WHERE NOT granted AND pid = ANY (waiter_pids) AND (
-        locktype IN ('relation', 'object', 'advisory') OR transactionid IN (SELECT transactionid FROM locks WHERE granted AND pid = ANY (runner_pids))))
+        locktype IN ('object', 'advisory') OR transactionid IN (SELECT transactionid FROM locks WHERE granted AND pid = ANY (runner_pids))
+        OR locktype = 'relation' AND (NOT is_weak OR relation IN (SELECT relation FROM locks WHERE NOT is_weak AND pid = ANY (runner_pids)))))
     SELECT blocker_pid, min(waitstart) AS waiting_since FROM waits, unnest(pg_blocking_pids(pid)) blocker_pid
     WHERE blocker_pid = ANY (runner_pids) OR blocker_pid = ANY (control_pids) AND locktype IN ('relation', 'object')
       AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')

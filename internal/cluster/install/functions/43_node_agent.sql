@@ -48,7 +48,8 @@ BEGIN
           WHERE NOT waiter.granted AND waiter.pid <> watchdog.pid AND (locktype, relation, page, tuple, transactionid, classid, objid)::text IN (
             SELECT (locktype, relation, page, tuple, transactionid, classid, objid)::text FROM locks WHERE pid = guarded.pid)
           ORDER BY waiter.waitstart OFFSET 0) candidates
-        WHERE guarded.pid = ANY (pg_blocking_pids(candidates.pid))
+        -- See inspect_locks. The watchdog ends with the transaction.
+        WHERE CASE WHEN pgland.has_watchdog(guarded.pid) THEN guarded.pid = ANY (pg_blocking_pids(candidates.pid)) END
           AND NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = candidates.pid) LIMIT 1), ''),
       watchdog.has_interrupted, coalesce(own.has_open_spin, false)
     FROM (SELECT * FROM markers WHERE markers.guarded < 2147483648 AND milliseconds IS NOT NULL OFFSET 0) watchdog

@@ -9,7 +9,7 @@ DECLARE
   lock_sql text := 'LOCK TABLE ONLY ' || target || ' IN SHARE MODE';
   ends_at timestamptz;
 BEGIN
-  PERFORM pgland_shadow.require_service(), pg_sleep(0);
+  PERFORM pgland_shadow.require_service();
   duration := least(greatest(duration, '1 ms'), '20 ms');
   PERFORM pgland.announce_guard(pg_backend_pid(), interval '36 ms'), set_config('lock_timeout', (1000 * extract(epoch FROM duration))::int::text, true);
   ends_at := clock_timestamp() + duration;

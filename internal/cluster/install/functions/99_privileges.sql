@@ -70,7 +70,7 @@ DECLARE
     pgland_shadow.analyze_swapped_table, pgland_shadow.create_rewrite_queue, pgland_shadow.set_polled_tables,
     pgland_shadow.complete_key, pgland_shadow.create_copy, pgland_shadow.create_index, pgland_shadow.create_job, pgland_shadow.create_log,
     pgland_shadow.create_log_function, pgland_shadow.delete_last_pages, pgland_shadow.describe_node, pgland_shadow.detach_job, pgland_shadow.drop_job,
-    pgland_shadow.list_followers, pgland_shadow.record_standbys,
+    pgland_shadow.block_writers, pgland_shadow.list_followers, pgland_shadow.record_standbys,
     pgland_shadow.list_volumes, pgland_shadow.loosen_job_dependencies, pgland_shadow.prepare_shrinking, pgland_shadow.request_lock,
     pgland_shadow.sample_commits, pgland_shadow.start_copy_counts, pgland_shadow.stop_mirror, pgland_shadow.prepare_long_copy, pgland_shadow.trim_logs';
 BEGIN
