@@ -7,7 +7,7 @@
 //	History.hasBacklog       whether every landing, try and new rehearsal waits for customers
 //	History.hasCustomerLag   whether staging and repairs wait too
 //	History.hasExhaustedPool whether staging and the attempts that block customers wait, whatever the usual state is
-//	History.isSaturated      whether a landing may attach triggers, which [Monitor.MeasureHeadroom] then tests
+//	History.isSaturated      whether a landing may attach triggers, which [HeadroomTrials] then test
 //	History.GetFenceTimeout  the deadline of a fence
 //	History.IsDrained        whether customers have caught up after a fence
 //	History.hasSlowPageReads whether a dry run must precede a fence

@@ -65,3 +65,21 @@ func TestWatchdogDoesNotPollALargeLockTable(t *testing.T) {
 	t.Cleanup(f.runner.Close)
 	verifyWaitEndsBeforeADeadlockCheck(t, f)
 }
+
+func TestWaitWhoseDeadlockCheckHasPassedInterruptsNothingBesideALargeLockTable(t *testing.T) {
+	t.Parallel()
+	node := pgtest.NewCluster(t, 0, postgres.Settings{"max_locks_per_transaction": "1024"}).Primary
+	f := newFixtureOn(t, installtest.InstallInto(t, node.Database, schemaSQL))
+	f.Exec(t, `ALTER DATABASE `+f.Name+` SET deadlock_timeout = '5s'`)
+	f.runner.Limits.FenceTimeout = 20 * time.Second
+	pgtest.Execute(t, f.Connect(t), `SELECT count(pg_advisory_lock(key)) FROM generate_series(1, 30000) key`)
+	f.startCustomer(`SELECT pg_advisory_lock(1)`)
+	pgtest.WaitUntilTrue(t, f.admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE waitstart < clock_timestamp() - interval '5.1 s')`)
+	pgtest.Execute(t, f.admin, `BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE`)
+	err := f.run(func(ctx context.Context, _ *fence.Guard) error {
+		_, err := f.connection.Exec(ctx, `SET LOCAL lock_timeout = '300ms'; INSERT INTO ledger VALUES (1), (2)`)
+		return err
+	})
+	require.Error(t, err)
+	assert.NotContains(t, err.Error(), "nearly deadlock_timeout")
+}

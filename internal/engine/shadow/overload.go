@@ -1,7 +1,6 @@
 package shadow
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 const (
 	// quickHeadroomTimeout is the wait of a landing that has another plan. It outlasts one saturation of the primary.
 	quickHeadroomTimeout = time.Minute
-	// headroomRetryInterval separates two measurements of the headroom, each of which delays customers.
-	headroomRetryInterval = 10 * time.Second
 	// A copy of maxEarlyStopRows or more takes too long to discard it at a saturation, which often has another cause.
 	maxEarlyStopRows = 1_000_000
 	// maxCatchUpWait is short, because the landing can have an open transaction.
@@ -58,17 +55,8 @@ func (l *Landing) waitAfterOverload(ctx context.Context) error {
 
 // waitForHeadroom precedes the creation of the job's triggers.
 func (j *job) waitForHeadroom(ctx context.Context) error {
-	var measuredShortage string
-	var measuredAt time.Time
-	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (shortage string, err error) {
-		shortage = j.stager.Load.FindHeadroomShortage()
-		if shortage != "" || time.Since(measuredAt) < headroomRetryInterval {
-			return cmp.Or(shortage, measuredShortage), nil
-		}
-		measuredShortage, err = j.stager.Load.MeasureHeadroom(ctx, j.blockWriters)
-		measuredAt = time.Now()
-		return measuredShortage, err
-	})
+	trials := j.stager.Load.NewHeadroomTrials(j.blockWriters)
+	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (string, error) { return trials.FindShortage(ctx) })
 }
 
 // blockWriters blocks the writers of the swapped table that customers have written most, for primaryload.TrialDuration.

@@ -1,5 +1,5 @@
 -- Makes writers wait for duration, at the root table of leaves with the most written rows. It requests one lock and holds no other, so
--- it is part of no deadlock. The request blocks new writers whether or not it is granted. See primaryload.MeasureHeadroom.
+-- it is part of no deadlock. The request blocks new writers whether or not it is granted. See primaryload.HeadroomTrials.
 CREATE OR REPLACE FUNCTION pgland_shadow.block_writers(leaves oid[], duration interval) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET deadlock_timeout = '1s' AS $$
 DECLARE

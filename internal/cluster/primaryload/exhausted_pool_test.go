@@ -1,0 +1,121 @@
+package primaryload
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
+	"github.com/pgland/pgland/internal/cluster/primary"
+	"github.com/pgland/pgland/internal/testing/pgtest"
+)
+
+var queuedTestSample = Sample{ActiveSessionCount: 90, RowWaiterCount: 20, QueuedSessionCount: 60}
+
+func TestExhaustedPoolNeverBecomesTheBaseline(t *testing.T) {
+	for name, monitor := range map[string]*Monitor{"from the start": NewMonitor(nil, testLimits), "after a usual state": newLoadedMonitor(testLimits)} {
+		monitor.history.addSamples(queuedTestSample, 0.6*usualTestRate, 3*historyWindow)
+		assert.Equal(t, ExhaustedPoolReason, monitor.FindHeadroomShortage(), name)
+		assert.Equal(t, ExhaustedPoolReason, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), name)
+		assert.Empty(t, monitor.history.FindWaitReason(Work{}, testLimits), name)
+		assert.True(t, monitor.hasCurrentLag(), name)
+		assert.True(t, monitor.AreCustomersDelayed(), name)
+
+		monitor.history.addSamples(usualTestSample, usualTestRate, 2*exhaustionWindow)
+		assert.Empty(t, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), name)
+		for monitor.FindHeadroomShortage() != "" {
+			monitor.history.addSamples(usualTestSample, usualTestRate, time.Second)
+		}
+		assert.Equal(t, usualTestSample.ActiveSessionCount, monitor.NewOverloadDetector().usual.activeSessionCount, name)
+	}
+}
+
+func TestExhaustedPoolIsAnOverloadAtAnyRate(t *testing.T) {
+	monitor := newLoadedMonitor(testLimits)
+	detector := monitor.NewOverloadDetector()
+	monitor.history.addSamples(queuedTestSample, usualTestRate, overloadWindow/2)
+	assert.False(t, detector.isOverloaded(&monitor.history))
+	monitor.history.addSamples(queuedTestSample, usualTestRate, overloadWindow)
+	assert.True(t, detector.isOverloaded(&monitor.history))
+}
+
+func TestQueueOfAStallOrADevelopersMachineIsNoExhaustedPool(t *testing.T) {
+	var history History
+	history.addSamples(queuedTestSample, usualTestRate, historyWindow)
+	assert.False(t, history.hasExhaustedPool(Limits{MaxSchedulingDelay: time.Hour}))
+	history.addSamples(queuedTestSample, 0, 2*exhaustionWindow)
+	assert.False(t, history.hasExhaustedPool(testLimits))
+}
+
+// startWaiters returns a pool for samples, and the holder of the advisory lock for which waiterCount customers wait.
+func startWaiters(t *testing.T, waiterCount int) (*installtest.Database, *primary.Pool, *pgx.Conn) {
+	database := installtest.NewDatabase(t, ``)
+	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	holder := pgtest.Connect(t, database.AppURL)
+	pgtest.Execute(t, holder, `SELECT pg_advisory_lock(1)`)
+	var customers sync.WaitGroup
+	for range waiterCount {
+		connection := pgtest.Connect(t, database.AppURL)
+		customers.Go(func() { _, _ = connection.Exec(t.Context(), `SELECT pg_advisory_xact_lock_shared(1)`) })
+	}
+	t.Cleanup(customers.Wait)
+	require.Eventually(t, func() bool {
+		sample, err := readSample(t.Context(), pool, false)
+		return err == nil && sample.QueuedSessionCount == waiterCount
+	}, time.Minute, drainPollInterval)
+	return database, pool, holder
+}
+
+func TestSampleCountsOnlyTheQueuesOfPoolsWithFewIdleSessions(t *testing.T) {
+	database, pool, _ := startWaiters(t, 4)
+	countQueuedSessions := func(idleSessionURL string) int {
+		for range 4 {
+			pgtest.Connect(t, idleSessionURL)
+		}
+		sample, err := readSample(t.Context(), pool, false)
+		require.NoError(t, err)
+		return sample.QueuedSessionCount
+	}
+	assert.Equal(t, 4, countQueuedSessions(database.AdminURL), "idle sessions of another login")
+	assert.Zero(t, countQueuedSessions(database.AppURL))
+}
+
+func TestStagingWaitsUntilTheQueuesOfTrialsDrainInTime(t *testing.T) {
+	_, pool, holder := startWaiters(t, 2*drainedMargin)
+	monitor := NewMonitor(pool, testLimits)
+	monitor.history.addSamples(Sample{}, usualTestRate, 10*time.Minute)
+	blockCount := 0
+	trials := monitor.NewHeadroomTrials(func(context.Context) error {
+		blockCount++
+		return nil
+	})
+	findShortage := func() string {
+		shortage, err := trials.FindShortage(t.Context())
+		require.NoError(t, err)
+		return shortage
+	}
+	assert.Empty(t, monitor.FindHeadroomShortage(), "customers have not lagged")
+	assert.Contains(t, findShortage(), "the primary has no headroom")
+
+	pgtest.Execute(t, holder, `SELECT pg_advisory_unlock(1)`)
+	for findShortage() != "" {
+		time.Sleep(drainPollInterval)
+	}
+	assert.GreaterOrEqual(t, blockCount, requiredTrialScore+2, "one more fast drain makes up for the slow one")
+}
+
+func TestOccasionalFastDrainsShowNoHeadroom(t *testing.T) {
+	trials := NewMonitor(nil, testLimits).NewHeadroomTrials(nil)
+	for index := range 100 {
+		trials.recordTrial(index%5 >= 3, time.Now())
+		assert.Less(t, trials.score, requiredTrialScore)
+	}
+}
