@@ -64,13 +64,13 @@ func (h *History) FindWaitReason(work Work, limits Limits) string {
 		return fmt.Sprintf("the standbys lag by more than %s", limits.MaxReplicationLag)
 	case sample.TakenAt.Sub(h.diskStalledAt) < diskRecoveryTime:
 		return "the primary's disk is stalling customers' writes"
+	case work.BlocksCustomers && h.hasExhaustedPool(limits):
+		return ExhaustedPoolReason
 	case work.BlocksCustomers && h.getSchedulingDelay() > limits.MaxSchedulingDelay:
 		return fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s), and fences have no priority: %s",
 			limits.MaxSchedulingDelay, sample.Agent.GetProblem())
 	case h.hasStalledCommits(limits):
 		return commitStallReason
-	case work.BlocksCustomers && h.hasExhaustedPool(limits):
-		return ExhaustedPoolReason
 	case h.hasBacklog():
 		return backlogReason
 	case work.Duration > maxRecoveryWork && h.recovery != nil:

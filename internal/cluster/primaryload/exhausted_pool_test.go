@@ -53,43 +53,73 @@ func TestQueueOfAStallOrADevelopersMachineIsNoExhaustedPool(t *testing.T) {
 	assert.False(t, history.hasExhaustedPool(testLimits))
 }
 
-// startWaiters returns a pool for samples, and the holder of the advisory lock for which waiterCount customers wait.
-func startWaiters(t *testing.T, waiterCount int) (*installtest.Database, *primary.Pool, *pgx.Conn) {
-	database := installtest.NewDatabase(t, ``)
+const (
+	lockRowSQL      = `SELECT FROM accounts FOR UPDATE`
+	lockAdvisorySQL = `SELECT pg_advisory_xact_lock(1)`
+)
+
+// startWaiters returns a pool for samples, and a session that holds the lock of lockSQL. waiterCount customers
+// repeat that statement, with lockTimeout, until they get the lock.
+func startWaiters(t *testing.T, waiterCount int, lockSQL, lockTimeout string) (*installtest.Database, *primary.Pool, *pgx.Conn) {
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)`)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	holder := pgtest.Connect(t, database.AppURL)
-	pgtest.Execute(t, holder, `SELECT pg_advisory_lock(1)`)
+	pgtest.Execute(t, holder, `BEGIN; `+lockSQL)
 	var customers sync.WaitGroup
 	for range waiterCount {
 		connection := pgtest.Connect(t, database.AppURL)
-		customers.Go(func() { _, _ = connection.Exec(t.Context(), `SELECT pg_advisory_xact_lock_shared(1)`) })
+		pgtest.Execute(t, connection, `SET lock_timeout = '`+lockTimeout+`'`)
+		customers.Go(func() {
+			for isWaiting := true; isWaiting && t.Context().Err() == nil; {
+				_, err := connection.Exec(t.Context(), lockSQL)
+				isWaiting = err != nil
+			}
+		})
 	}
 	t.Cleanup(customers.Wait)
-	require.Eventually(t, func() bool {
-		sample, err := readSample(t.Context(), pool, false)
-		return err == nil && sample.QueuedSessionCount == waiterCount
-	}, time.Minute, drainPollInterval)
+	waitForSample(t, pool, func(sample Sample) bool { return sample.ActiveSessionCount == waiterCount })
 	return database, pool, holder
 }
 
-func TestSampleCountsOnlyTheQueuesOfPoolsWithFewIdleSessions(t *testing.T) {
-	database, pool, _ := startWaiters(t, 4)
-	countQueuedSessions := func(idleSessionURL string) int {
-		for range 4 {
-			pgtest.Connect(t, idleSessionURL)
-		}
+func waitForSample(t *testing.T, pool *primary.Pool, isExpected func(Sample) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
 		sample, err := readSample(t.Context(), pool, false)
-		require.NoError(t, err)
-		return sample.QueuedSessionCount
+		return err == nil && isExpected(sample)
+	}, time.Minute, drainPollInterval)
+}
+
+func TestSampleCountsOnlyTheQueuesOfPoolsWithFewIdleSessions(t *testing.T) {
+	const waiterCount = 4
+	database, pool, _ := startWaiters(t, waiterCount, lockRowSQL, "500ms")
+	for range waiterCount {
+		pgtest.Connect(t, database.AdminURL)
 	}
-	assert.Equal(t, 4, countQueuedSessions(database.AdminURL), "idle sessions of another login")
-	assert.Zero(t, countQueuedSessions(database.AppURL))
+	waitForSample(t, pool, func(sample Sample) bool { return sample.QueuedSessionCount == waiterCount })
+	for range waiterCount {
+		pgtest.Connect(t, database.AppURL)
+	}
+	waitForSample(t, pool, func(sample Sample) bool {
+		return sample.RowWaiterCount == waiterCount && sample.QueuedSessionCount == 0
+	})
+}
+
+func TestSampleOmitsTheWaitsOfIdleWorkers(t *testing.T) {
+	for lockSQL, lockTimeout := range map[string]string{lockRowSQL: "0", lockAdvisorySQL: "500ms"} {
+		t.Run(lockSQL, func(t *testing.T) {
+			const waiterCount = 4
+			_, pool, _ := startWaiters(t, waiterCount, lockSQL, lockTimeout)
+			waitForSample(t, pool, func(sample Sample) bool {
+				return sample.ActiveSessionCount == waiterCount && sample.QueuedSessionCount == 0
+			})
+		})
+	}
 }
 
 func TestStagingWaitsUntilTheQueuesOfTrialsDrainInTime(t *testing.T) {
-	_, pool, holder := startWaiters(t, 2*drainedMargin)
+	_, pool, holder := startWaiters(t, 2*drainedMargin, lockAdvisorySQL, "0")
 	monitor := NewMonitor(pool, testLimits)
 	monitor.history.addSamples(Sample{}, usualTestRate, 10*time.Minute)
 	blockCount := 0
@@ -105,7 +135,7 @@ func TestStagingWaitsUntilTheQueuesOfTrialsDrainInTime(t *testing.T) {
 	assert.Empty(t, monitor.FindHeadroomShortage(), "customers have not lagged")
 	assert.Contains(t, findShortage(), "the primary has no headroom")
 
-	pgtest.Execute(t, holder, `SELECT pg_advisory_unlock(1)`)
+	pgtest.Execute(t, holder, `COMMIT`)
 	for findShortage() != "" {
 		time.Sleep(drainPollInterval)
 	}

@@ -22,7 +22,8 @@ const sampleQuery = `
 	  (SELECT pg_stat_get_db_blocks_fetched(oid) FROM pg_database WHERE datname = current_database()),
 	  (SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()),
 	  (SELECT coalesce(sum(queued_count), 0)::bigint FROM (
-	    SELECT count(*) FILTER (WHERE state = 'active' AND wait_event_type IN ('Lock', 'LWLock')) AS queued_count
+	    SELECT count(*) FILTER (WHERE state = 'active' AND wait_event_type IN ('Lock', 'LWLock') AND wait_event <> 'advisory'
+	      AND query_start > now() - interval '1s') AS queued_count
 	    FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')
 	    GROUP BY datid, usesysid, application_name HAVING 3 * count(*) FILTER (WHERE state = 'idle') <= count(*)) pools)
 	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
@@ -43,6 +44,7 @@ type Sample struct {
 	QueueLength int
 	// QueuedSessionCount counts the running statements that wait for a lock or a lightweight lock, in the pools of which at
 	// most a third is idle. A pool has the sessions with one database, login and application_name.
+	// It omits waits that can be a worker's idle state: those for an advisory lock, and those of statements older than a second.
 	QueuedSessionCount int
 	// PageWaiterCount counts the running statements that wait for a page to be read or evicted.
 	PageWaiterCount int

@@ -30,8 +30,8 @@ const (
 type connectionSlots struct {
 	// stagedCount is the number of landings that use or wait for shadow tables.
 	stagedCount *atomic.Int32
-	// optimisticWaiterCount is the number of landings that wait for a slot of optimistic.
-	optimisticWaiterCount *atomic.Int32
+	// waiterCounts has the number of landings that wait for each kind of slot.
+	waiterCounts map[*semaphore.Weighted]*atomic.Int32
 	// An optimistic landing has up to three sessions, a staged one has its workers and about five more, and a series has one.
 	optimistic, staged, series *semaphore.Weighted
 	// submitterQueues has a *semaphore.Weighted of size 1 for each submitterQueueKey.
@@ -54,13 +54,20 @@ func (s *Scheduler) loadConnectionSlots(ctx context.Context) (connectionSlots, e
 	if err != nil {
 		return connectionSlots{}, fmt.Errorf("read max_connections: %w", err)
 	}
+	waiterCounts := map[*semaphore.Weighted]*atomic.Int32{}
 	newSlots := func(connectionsPerSlot, maxSlotCount int64) *semaphore.Weighted {
-		return semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
+		slots := semaphore.NewWeighted(min(max(maxConnections/connectionsPerSlot, 1), maxSlotCount))
+		waiterCounts[slots] = &atomic.Int32{}
+		return slots
 	}
 	return connectionSlots{
-		stagedCount: &atomic.Int32{}, optimisticWaiterCount: &atomic.Int32{}, submitterQueues: &sync.Map{},
+		stagedCount: &atomic.Int32{}, waiterCounts: waiterCounts, submitterQueues: &sync.Map{},
 		optimistic: newSlots(32, 12), staged: newSlots(100, 4), series: newSlots(50, 8),
 	}, nil
+}
+
+func (c connectionSlots) hasWaiter(slots *semaphore.Weighted) bool {
+	return c.waiterCounts[slots].Load() > 0
 }
 
 // acquireSlot shows the author of a proposal that has to wait for one of slots why it does.
@@ -74,10 +81,8 @@ func (t *term) acquireSlotInQueue(ctx context.Context, key submitterQueueKey, le
 	if slots.TryAcquire(1) {
 		return nil
 	}
-	if slots == t.connections.optimistic {
-		t.connections.optimisticWaiterCount.Add(1)
-		defer t.connections.optimisticWaiterCount.Add(-1)
-	}
+	t.connections.waiterCounts[slots].Add(1)
+	defer t.connections.waiterCounts[slots].Add(-1)
 	err := t.Store.Update(ctx, lease, store.Update{Progress: connectionWaitProgress})
 	if err != nil {
 		return err
@@ -132,7 +137,7 @@ func (w *workspaces) waitForSlot(ctx context.Context) error {
 		// However many landings keep failing, only one of them precedes a first attempt.
 		key = submitterQueueKey{slots: needed, isRetry: true}
 	}
-	err := w.job.acquireSlotInQueue(ctx, key, w.job.Lease)
+	err := w.job.limitContendedWait(ctx, w, func(ctx context.Context) error { return w.job.acquireSlotInQueue(ctx, key, w.job.Lease) })
 	if err == nil {
 		w.slots = needed
 	}
@@ -165,7 +170,7 @@ func (w *workspaces) yieldSlotDuring(ctx context.Context, wait func() error) err
 	defer task.Wait()
 	defer stopPolling()
 	task.Go(func() {
-		for w.job.connections.optimisticWaiterCount.Load() == 0 || time.Now().Before(w.timeSliceEndsAt) {
+		for !w.job.connections.hasWaiter(w.slots) || time.Now().Before(w.timeSliceEndsAt) {
 			if clock.Sleep(polling, slotPollInterval) != nil {
 				return
 			}
@@ -174,4 +179,37 @@ func (w *workspaces) yieldSlotDuring(ctx context.Context, wait func() error) err
 		w.hasYieldedSlot = true
 	})
 	return wait()
+}
+
+// stepSlot is the slot of series that a schema step needs for its session.
+type stepSlot struct {
+	term *term
+	job  store.Job
+	// acquiredAt is zero unless the step holds the slot.
+	acquiredAt time.Time
+}
+
+func (s *stepSlot) acquireSlot(ctx context.Context) error {
+	err := s.term.acquireSlot(ctx, s.term.connections.series, s.job)
+	if err == nil {
+		s.acquiredAt = time.Now()
+	}
+	return err
+}
+
+func (s *stepSlot) releaseSlot() {
+	if !s.acquiredAt.IsZero() {
+		s.term.connections.series.Release(1)
+		s.acquiredAt = time.Time{}
+	}
+}
+
+// yieldSlot follows a failed attempt. After minSlotTimeSlice, it calls closeSession and lets a waiting step or series go first.
+func (s *stepSlot) yieldSlot(ctx context.Context, closeSession func()) error {
+	if time.Since(s.acquiredAt) < minSlotTimeSlice || !s.term.connections.hasWaiter(s.term.connections.series) {
+		return nil
+	}
+	closeSession()
+	s.releaseSlot()
+	return s.acquireSlot(ctx)
 }

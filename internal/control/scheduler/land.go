@@ -293,6 +293,15 @@ func (j *landingJob) needsNewEvidence(current *workspaces, attemptError error) b
 
 // waitForTurn returns when an attempt may start. The caller calls leave after it.
 func (j *landingJob) waitForTurn(ctx context.Context, current *workspaces, queuedAt time.Time, attemptCount int) (leave func(), err error) {
+	err = j.limitContendedWait(ctx, current, func(ctx context.Context) (err error) {
+		leave, err = j.enterTurn(ctx, current, queuedAt, attemptCount)
+		return err
+	})
+	return leave, err
+}
+
+// enterTurn is waitForTurn without a timeout.
+func (j *landingJob) enterTurn(ctx context.Context, current *workspaces, queuedAt time.Time, attemptCount int) (leave func(), err error) {
 	class := j.classifyAttempt(current)
 	// The first wait shows each proposal's author the cause. The second covers the queue.
 	if err := j.waitForDatabase(ctx, j.Lease, class); err != nil {

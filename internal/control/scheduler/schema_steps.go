@@ -42,14 +42,16 @@ func (t *term) landSchemaStep(ctx context.Context, job store.Job) error {
 	request.SaveContention = func(ctx context.Context, contention store.Contention) {
 		_ = t.Store.SaveContention(ctx, job.Lease, contention) // The next failed attempt stores it again.
 	}
+	slot := &stepSlot{term: t, job: job}
+	request.YieldSession = slot.yieldSlot
 	err := json.Unmarshal([]byte(job.KeyRange), &request.Step)
 	if err == nil {
-		err = t.acquireSlot(ctx, t.connections.series, job)
+		err = slot.acquireSlot(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	defer t.connections.series.Release(1)
+	defer slot.releaseSlot()
 	err = t.newSchemaLander().Land(ctx, request)
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal {

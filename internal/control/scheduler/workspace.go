@@ -55,6 +55,7 @@ func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 		_ = w.job.Store.Update(ctx, w.job.Lease, store.Update{Strategy: model.StrategyShadow, Progress: progress})
 	})
 	staged.HasAlternative = w.plan.HasAlternative
+	staged.AreSessionsNeeded = func() bool { return w.job.connections.hasWaiter(w.job.connections.staged) }
 	w.staged = staged
 	w.job.connections.stagedCount.Add(1)
 	return w.job.saveProgress(ctx, store.Update{State: model.StateLanding, Strategy: model.StrategyShadow})
@@ -63,13 +64,24 @@ func (w *workspaces) choosePlan(ctx context.Context) (err error) {
 // prepare does the work that precedes an attempt's admission. The result, which
 // may be nil, belongs to a refusal.
 func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
-	err := w.waitForSlot(ctx)
+	var err error
+	if w.staged != nil {
+		err = w.staged.ClaimTables(ctx, w.releaseSlot)
+	}
+	if err == nil {
+		err = w.waitForSlot(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
 	startedAt := time.Now()
 	defer func() { w.startTimeSlice(time.Since(startedAt)) }()
 	result, err := w.prepareUnlessSuspended(ctx)
+	if errors.Is(err, shadow.ErrSessionsReleased) {
+		w.releaseSlot()
+		w.hasYieldedSlot = true
+		return w.prepare(ctx)
+	}
 	if errors.Is(err, errSuspended) {
 		err = w.job.waitForResume(ctx, w)
 		if err != nil {

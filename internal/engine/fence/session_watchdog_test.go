@@ -113,3 +113,28 @@ func TestNoticesAtLoginDoNotBlockTheWatchdog(t *testing.T) {
 	}()
 	require.NoError(t, pgtest.ReceiveValue(t, finished))
 }
+
+// Each call of pg_blocking_pids takes every partition of the lock table.
+func TestWatchdogsExamineNoWaiterThatTheirSessionCannotBlock(t *testing.T) {
+	f := newFixture(t)
+	f.runner.Close()
+	f.Exec(t, `CREATE SEQUENCE call_count; GRANT ALL ON call_count TO PUBLIC;
+		CREATE FUNCTION count_call(pid integer) RETURNS integer[] LANGUAGE sql RETURN ARRAY[0 * pid * nextval('call_count')::integer];
+		UPDATE pg_proc SET prosrc = replace(prosrc, 'pg_blocking_pids', 'public.count_call')
+		WHERE oid IN ('pgland.terminate_blocking_sessions'::regproc, 'pgland.inspect_locks'::regproc)`)
+	// The reader is a staging session during a swap, and then a landing whose transaction has released its key.
+	reader := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, reader, `BEGIN; SELECT FROM accounts`)
+	swap := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, swap, `BEGIN; LOCK accounts IN SHARE MODE`)
+	customer := f.startCustomer(customerSQL)
+	const waitersSQL = `ARRAY(SELECT pid FROM pg_locks WHERE relation = 'accounts'::regclass AND NOT granted
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`
+	pgtest.WaitUntilTrue(t, f.admin, `SELECT `+waitersSQL+` <> '{}'`)
+	for _, callSQL := range []string{`pgland.terminate_blocking_sessions(ARRAY[%d], '{}', ` + waitersSQL + `, '0')`, `pgland.inspect_locks(%d, 1)`} {
+		pgtest.Execute(t, f.admin, fmt.Sprintf(`SELECT `+callSQL, reader.PgConn().PID()))
+		assert.False(t, pgtest.QueryValue[bool](t, f.admin, `SELECT is_called FROM call_count`), callSQL)
+	}
+	pgtest.Execute(t, swap, `COMMIT`)
+	require.NoError(t, <-customer)
+}

@@ -52,6 +52,8 @@ type Request struct {
 	Contention store.Contention
 	// SaveContention can be nil. It follows each failed attempt.
 	SaveContention func(context.Context, store.Contention)
+	// YieldSession can be nil. It precedes each retry, and can call closeSession and wait while others use that connection.
+	YieldSession func(ctx context.Context, closeSession func()) error
 }
 
 // stepWorker has the session of one request. That is kept between attempts, which its caches make shorter.
@@ -127,6 +129,9 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 		if err == nil {
 			err = clock.Sleep(ctx, delay/2+rand.N(delay))
 		}
+		if err == nil && w.YieldSession != nil && !w.isCleanup {
+			err = w.YieldSession(ctx, w.closeSession)
+		}
 		if err != nil {
 			return err
 		}
@@ -135,10 +140,20 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 
 // prepareAttempt waits until the primary can take the work, and opens the session if it is closed.
 func (w *stepWorker) prepareAttempt(ctx context.Context, activity string) error {
+	var exhaustedDuration time.Duration
 	for reported := ""; ; {
 		blocker := w.lander.Load.FindWaitReason(primaryload.Work{BlocksCustomers: true})
 		if blocker == "" {
 			break
+		}
+		if blocker == primaryload.ExhaustedPoolReason && !w.isCleanup {
+			exhaustedDuration += primaryload.SampleInterval
+		}
+		if exhaustedDuration > w.lander.ContentionTimeout {
+			return &model.Refusal{
+				Reason: model.ReasonContention, Line: w.Step.Line, Hint: "Submit it again when the primary is less busy.",
+				Message: fmt.Sprintf("the step to %s waited for contention_timeout (%s), because %s", activity, w.lander.ContentionTimeout, blocker),
+			}
 		}
 		var err error
 		if blocker != reported {

@@ -31,13 +31,14 @@ func (c *tableClaims) releaseClaim(tableNames []string) {
 	c.claimedNames = slices.DeleteFunc(c.claimedNames, func(name string) bool { return slices.Contains(tableNames, name) })
 }
 
-// claimTables waits until l has the claim of its tables.
-func (l *Landing) claimTables(ctx context.Context) error {
+// ClaimTables waits until l has the claim of its tables, which needs no session. It calls beforeWait before each wait.
+func (l *Landing) ClaimTables(ctx context.Context, beforeWait func()) error {
 	for reported := ""; !l.hasClaim; {
 		blocker := l.tryClaimTables(ctx)
 		if blocker == "" {
 			break
 		}
+		beforeWait()
 		if blocker != reported {
 			reported = blocker
 			l.reportProgress(blocker)

@@ -81,6 +81,9 @@ type job struct {
 	// dependencies has the objects on which the plan depends, and their version before it was made.
 	dependencies   execution.Dependencies
 	hasAlternative bool
+	// blockedDuration and areSessionsNeeded are those of the Landing.
+	blockedDuration   *time.Duration
+	areSessionsNeeded func() bool
 	// undefinedSettings are the custom settings that the plan reads, and that did not exist when it was made.
 	undefinedSettings []string
 	// settingValues are the planning session's values of the settings that the plan reads.
@@ -310,6 +313,11 @@ func (j *job) setUpWorker(ctx context.Context, connection *pgx.Conn, onCommit st
 // waitForBlockers calls try until it names no blocker, or refuses the proposal. It waits
 // for at most quickTimeout if j.hasAlternative.
 func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Duration, try func() (blocker string, err error)) error {
+	return j.continueWait(ctx, 0, delay, quickTimeout, try)
+}
+
+// continueWait is waitForBlockers after earlierDuration of its timeout has passed.
+func (j *job) continueWait(ctx context.Context, earlierDuration, delay, quickTimeout time.Duration, try func() (blocker string, err error)) error {
 	timeout := j.stager.Config.SnapshotTimeout.Duration()
 	// A long copy that has begun is worth the whole wait.
 	if j.hasAlternative && (!j.progress.isLongCopy || j.rowCounts.snapshot == "") {
@@ -321,7 +329,7 @@ func (j *job) waitForBlockers(ctx context.Context, delay, quickTimeout time.Dura
 		if err != nil || blocker == "" {
 			return err
 		}
-		if time.Since(startedAt) > timeout {
+		if earlierDuration+time.Since(startedAt) > timeout {
 			return &model.Refusal{
 				Reason: model.ReasonContention, Message: fmt.Sprintf("the shadow landing waited for %s, because %s", timeout, blocker),
 				Hint: "Submit it again when no dump, long query or long transaction is running, and the primary has spare capacity.",

@@ -33,6 +33,8 @@ type Landing struct {
 	// HasAlternative makes the landing give up within seconds if readers keep it from
 	// swapping. The caller sets it if another plan can land the proposal.
 	HasAlternative bool
+	// AreSessionsNeeded can be nil. It reports whether another landing waits for the connections of this one.
+	AreSessionsNeeded func() bool
 
 	stager         *Stager
 	request        landing.Request
@@ -40,6 +42,8 @@ type Landing struct {
 
 	hasClaim bool
 	restarts restartHistory
+	// blockedDuration is the time for which the jobs that ended with ErrSessionsReleased have waited.
+	blockedDuration time.Duration
 	// lastOverload is nil unless the last job ended with errOverload.
 	lastOverload *primaryload.OverloadDetector
 	clock        clockTransaction
@@ -60,10 +64,10 @@ func (s *Stager) NewLanding(request landing.Request, reportProgress func(string)
 
 // Prepare stages the rows, if they are not staged, and returns when Attempt has a
 // chance. It holds no lock, so other proposals land meanwhile. An error is a
-// *model.Refusal, store.ErrLeaseLost or that of ctx. The result, which may be nil,
+// *model.Refusal, store.ErrLeaseLost, ErrSessionsReleased or that of ctx. The result, which may be nil,
 // has the rows of a check that failed.
 func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
-	err := l.claimTables(ctx)
+	err := l.ClaimTables(ctx, func() {})
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +75,13 @@ func (l *Landing) Prepare(ctx context.Context) (*model.Result, error) {
 		err := l.prepareJob(ctx)
 		if err == nil || ctx.Err() != nil {
 			return nil, ctx.Err()
+		}
+		if errors.Is(err, ErrSessionsReleased) {
+			l.stopComparison()
+			l.comparison = nil
+			l.job.close(ctx, false)
+			l.job = nil
+			return nil, err
 		}
 		if isContention(err) || errors.Is(err, errPaused) {
 			continue // The mirror has stopped, or the next preparation waits for the pause to end.
@@ -169,6 +180,8 @@ func (l *Landing) prepareJob(ctx context.Context) error {
 		l.job = &job{stager: l.stager, request: l.request, reportProgress: l.reportJobProgress, needsAllLeaves: l.needsAllLeaves, rangeConflictCount: l.rangeConflictCount}
 		l.job.followsOutage = l.restarts.totalCount > l.rangeConflictCount && time.Since(l.stager.startedAt) < maxOutageAge
 		l.job.clock = &l.clock
+		l.job.blockedDuration = &l.blockedDuration
+		l.job.areSessionsNeeded = l.AreSessionsNeeded
 		l.job.hasAlternative = l.HasAlternative
 		stagingContext, stopStaging := context.WithCancelCause(ctx)
 		l.job.stopStaging = stopStaging

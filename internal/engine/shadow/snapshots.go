@@ -16,6 +16,9 @@ const (
 	longHolderAge = 50 * time.Millisecond
 	// longStandbyHolderAge is that age on a standby, where no write waits. See also remote_apply.go.
 	longStandbyHolderAge = 500 * time.Millisecond
+	// A job that waits before its staging keeps its sessions for as long as the landing has waited before, within these limits.
+	minBlockedTimeSlice = 3 * time.Second
+	maxBlockedTimeSlice = 20 * time.Second
 	// maxPredicateLockCount bounds the time for which the fence reads pg_locks under its exclusive locks.
 	maxPredicateLockCount = 15000
 	snapshotPollGap       = 2 * time.Millisecond
@@ -43,9 +46,25 @@ const findPredicateLockHolderSQL = `
 	  WHERE EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now() - $2::interval)
 	     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database() AND prepared < now() - $2::interval)), '')`
 
-// waitUntilSwappable returns once a moment has shown that staging need not be in vain.
+// ErrSessionsReleased is the result of [Landing.Prepare] if the landing has closed its sessions for another's sake. Its next call opens new ones.
+var ErrSessionsReleased = errors.New("the landing has released its sessions while it waits for a transaction")
+
+// waitUntilSwappable returns once a moment has shown that staging need not be in vain. A job that has
+// staged nothing returns ErrSessionsReleased after a time slice, if another landing needs its sessions.
 func (j *job) waitUntilSwappable(ctx context.Context) error {
-	return j.waitForBlockers(ctx, longHolderAge/2, quickLockTimeout, func() (string, error) { return j.findNodeBlocker(ctx) })
+	earlierDuration := *j.blockedDuration
+	*j.blockedDuration = 0
+	startedAt := time.Now()
+	timeSlice := min(max(earlierDuration, minBlockedTimeSlice), maxBlockedTimeSlice)
+	return j.continueWait(ctx, earlierDuration, longHolderAge/2, quickLockTimeout, func() (string, error) {
+		blocker, err := j.findNodeBlocker(ctx)
+		mayRelease := j.areSessionsNeeded != nil && !j.progress.isAdopted() && time.Since(startedAt) > timeSlice
+		if err == nil && blocker != "" && mayRelease && j.areSessionsNeeded() {
+			*j.blockedDuration = earlierDuration + time.Since(startedAt)
+			return "", ErrSessionsReleased
+		}
+		return blocker, err
+	})
 }
 
 // findLongHolder describes a long holder of a locked table on the primary, other than the process ignoredPID.
