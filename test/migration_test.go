@@ -278,18 +278,73 @@ func TestMigrationOfAnEarlierReleaseLandsNoPart(t *testing.T) {
 	require.Zero(t, h.landWithReason(id, model.ReasonDrift).Series.LandedPartCount)
 }
 
-// This is expected to fail: the second change is compared with the values that the first one generated in the rehearsal.
 func TestMigrationReplacesItsOwnGeneratedValues(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	h.createOwnedWallets()
-	proposal, err := h.api.Run(h.ctx, client.Submission{Source: `-- pgland:migration
+	h.landWithReason(h.rehearseAfter("", `-- pgland:migration
 UPDATE wallets SET status = gen_random_uuid() WHERE id <= 3;
 CREATE INDEX ON wallets (status);
-UPDATE wallets SET status = 'reserved' WHERE id = 1;`}, nil)
+UPDATE wallets SET status = 'reserved' WHERE id = 1;`).ID, "")
+	h.landWithReason(h.rehearseAfter("", `-- pgland:migration
+CREATE TABLE tokens (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text, issued_at timestamptz DEFAULT now());
+ALTER TABLE wallets ADD code uuid;
+INSERT INTO tokens (name) VALUES ('first'), ('second');
+UPDATE wallets SET code = gen_random_uuid() WHERE code IS NULL;
+CREATE INDEX ON tokens (name);
+UPDATE tokens SET name = 'third', issued_at = NULL WHERE name = 'first';
+DELETE FROM tokens WHERE name = 'second';
+UPDATE wallets SET code = NULL WHERE id = 1;`).ID, "")
+
+	// The first data change keeps a customer's value, which the second would replace.
+	id := h.rehearseAfter("", `-- pgland:migration
+UPDATE wallets SET points = points + 1, status = gen_random_uuid() WHERE id = 9;
+CREATE INDEX ON wallets (points);
+UPDATE wallets SET points = 7, status = 'reserved' WHERE id = 9;`).ID
+	h.execute(`UPDATE wallets SET points = 100 WHERE id = 9`)
+	require.Contains(t, h.landWithReason(id, model.ReasonOverwrite).Verdict.Refusal.Message, "points")
+	require.EqualValues(t, 101, h.queryInteger(`SELECT points FROM wallets WHERE id = 9`))
+}
+
+// The backfill is large enough for shadow tables, and refers to the first key of the new table.
+func TestLargeMigrationSeedsANewTableFromItsFirstSerialValue(t *testing.T) {
+	t.Parallel()
+	h := newConfiguredHarness(t, alwaysShadow)
+	h.createOwnedWallets()
+	h.execute(`INSERT INTO wallets SELECT generate_series(2001, 12000)`)
+	id := h.rehearseAfter("", `-- pgland:migration
+CREATE TABLE roles (id serial PRIMARY KEY, name text NOT NULL);
+ALTER TABLE wallets ADD role_id int;
+INSERT INTO roles (name) VALUES ('member'), ('admin');
+UPDATE wallets SET role_id = 1;`).ID
+	h.restartServer("landing_before_fence=kill")
+	_, err := h.api.RequestLanding(h.ctx, id)
 	require.NoError(t, err)
-	if proposal.Reason == model.ReasonOverwrite && proposal.Series.LandedPartCount > 0 {
-		t.Skipf("expected failure: the migration stopped after %d parts", proposal.Series.LandedPartCount)
-	}
-	require.Equal(t, model.StateLanded, proposal.State, "%+v", proposal.Verdict.Refusal)
+	h.waitForFailpoint()
+	h.startServer(h.Servers[0])
+	h.landWithReason(id, "")
+	require.EqualValues(t, 2, h.queryInteger("SELECT max(id) FROM roles"))
+}
+
+// The primary crashes during the second data change, after that has drawn a value.
+func TestMigrationContinuesItsSerialValuesAfterAFailover(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	id := h.rehearseAfter("", `-- pgland:migration
+CREATE TABLE roles (id serial PRIMARY KEY, name text NOT NULL);
+INSERT INTO roles (name) VALUES ('member'), ('admin');
+ALTER TABLE wallets ADD role_id int;
+INSERT INTO roles (name) VALUES ('owner');
+UPDATE accounts SET balance = balance + 1 WHERE id = 1;`).ID
+	h.lockRows("accounts WHERE id = 1")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL(`SELECT true FROM pgland.attempts JOIN pgland.proposals ON id = proposal_id WHERE series_id = $1 AND part_number = 4 AND attempt ->> 'stage' = 'landing'`, id)
+	require.NoError(t, h.Nodes[0].Kill(h.ctx))
+	_, err = h.Failover(h.ctx)
+	require.NoError(t, err)
+	h.database.Reset()
+	h.landWithReason(id, "")
+	require.EqualValues(t, 3, h.queryInteger("SELECT max(id) FROM roles"))
 }

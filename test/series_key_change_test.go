@@ -245,3 +245,24 @@ func TestSeriesRemembersTheChangesThatAnEarlierLeaderSaw(t *testing.T) {
 		h.waitForSQL("SELECT NOT EXISTS (TABLE pgland.series_rows)")
 	}
 }
+
+// The third analysis of the file follows the schema change, and its session is terminated.
+func TestSeriesRepeatsAnAnalysisThatWasTerminated(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createWallets()
+	h.execute(`INSERT INTO wallets SELECT id + 2000 FROM wallets`)
+	id := h.rehearseAfter("", pointSource).ID
+	h.restartServer("series_before_bind=stop@3")
+	lock := h.lockRows("wallets WHERE id = 1")
+	_, err := h.api.RequestLanding(h.ctx, id)
+	require.NoError(t, err)
+	h.waitForSQL("SELECT count(*) >= 4 FROM pgland.proposals WHERE series_id = $1", id)
+	h.execute(`CREATE TABLE unrelated (id int)`)
+	require.NoError(t, lock.Rollback(h.ctx))
+	h.waitForFailpoint()
+	h.waitForSQL(`SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name = 'pgland_series'`)
+	require.NoError(t, h.Servers[0].Resume())
+	h.landWithReason(id, "")
+	require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points <> 1"))
+}

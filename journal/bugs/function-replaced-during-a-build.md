@@ -1,15 +1,20 @@
-# A function that was replaced during a build wrote rows (partly open)
+# A function that was replaced during a build wrote rows
 
-Found by reading the code.
+**Found by** reading the code.
 
-**Symptom.** While a migration built an index, another session replaced a function that the index's function calls with a volatile one. The build inserted rows, and the step landed.
+**Symptom.** While a migration built an index, another session replaced a function that the index's function calls with a volatile one. The build inserted rows.
 
 **Cause.** A concurrent build has no guards. Its code was proven harmless only before the scan.
 
-**Fix.** The proof is repeated after the scan, and the step is refused with the function's name. The rows stay, because the build has committed them.
+**Fix.** Before its proof, a scan that reaches the application's code takes a shared advisory lock for each name in that code, and waits for the open transactions that have defined a function.
+The event trigger of a command that defines a function, a view or a policy with such a name terminates the scan before that command commits. The step then repeats the proof.
+Another migration's step fails its attempt instead, because its guards disable `pg_terminate_backend`.
 
-**Failed attempts.** None was built. A lock that excludes `CREATE FUNCTION` would block all such commands for the hours of a build. Rejecting every write of a step's session would also fail a cleanup whose `DROP INDEX CONCURRENTLY` fires an event trigger that logs it.
+**Failed attempts.** The first fix repeated the proof after the scan, which refused the step but left the rows. It stays, for commands without event triggers. These were not built:
 
-**Cost.** A few catalog queries for each scan.
+- A lock that excludes `CREATE FUNCTION` would block all such commands for the hours of a build.
+- The later transactions of a build can be read-only, but that also fails the application's event triggers at its end, and allows `pg_notify` and `dblink`.
 
-**Test.** `TestFunctionThatIsReplacedDuringABuildWritesNoRow` in internal/engine/migration. It requires the refusal, and is skipped as an expected failure for the rows.
+**Cost.** Such a command restarts the build, even if it is harmless. An open transaction with `CREATE FUNCTION` delays the start of such a scan. A view or a policy whose transaction was already open at that start is found only afterwards. The time was not measured.
+
+**Tests.** `TestFunctionThatIsReplacedDuringABuildWritesNoRow` and `TestBuildSurvivesHarmlessReplacementsOfFunctions` in internal/engine/migration.

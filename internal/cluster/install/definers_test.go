@@ -44,6 +44,7 @@ var (
 		pgland.advance_branch_sequence pgland.allow_object_changes pgland.begin_execution pgland.close_armed_gate pgland.create_image_table
 		pgland.close_barrier pgland.list_prepared_writes pgland.begin_schema_session pgland.prepare_schema_build pgland.prepare_schema_verdict pgland.insert_schema_verdict
 		pgland.begin_schema_guard pgland.end_schema_guard pgland.create_probe_view pgland.find_unreviewed_table pgland.isolate_sequences
+		pgland.count_other_changes pgland.make_index_unique
 		pgland.delete_captured_rows pgland.disable_functions pgland.end_branch_execution pgland.get_trace_counters pgland.count_captured_rows
 		pgland.insert_effects pgland.insert_landed_verdict pgland.insert_row_chunk pgland.insert_trigger_event pgland.list_captured_rows
 		pgland.limit_notifications pgland.lock_catalogs pgland.lock_rows_as_owners pgland.omit_columns pgland.prepare_landed_verdict pgland.replace_functions pgland.restore_functions

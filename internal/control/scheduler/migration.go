@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/landing"
@@ -23,6 +26,8 @@ type migrationJob struct {
 	seriesJob
 	// parts is [migrationEvidence.Parts].
 	parts []*schemastep.Step
+	// seedingParts is [migrationEvidence.SeedingParts].
+	seedingParts []int
 }
 
 func (j *migrationJob) run(ctx context.Context) error {
@@ -31,13 +36,15 @@ func (j *migrationJob) run(ctx context.Context) error {
 		return err
 	}
 	var evidence struct {
-		Parts []*schemastep.Step `json:"migration_parts"`
+		Parts        []*schemastep.Step `json:"migration_parts"`
+		SeedingParts []int              `json:"migration_seeding_parts"`
 	}
 	err = json.Unmarshal(stored.Evidence, &evidence)
 	if err != nil {
 		return err
 	}
 	j.parts = evidence.Parts
+	j.seedingParts = evidence.SeedingParts
 	signalled, unsubscribe := j.Store.Subscribe(store.SignalLandingWork)
 	defer unsubscribe()
 	for {
@@ -124,6 +131,9 @@ func (j *migrationJob) refuseMigration(ctx context.Context, part store.Part) err
 	if step := j.parts[part.Number-1]; step != nil {
 		refusal.Line = step.Line
 	}
+	if refusal.Reason == model.ReasonContention && slices.Contains(j.seedingParts, part.Number) {
+		refusal.Hint += " A data change that gives a new table its first serial values cannot use shadow tables, so insert those rows before a schema statement, and the others after it."
+	}
 	refusal.Hint = strings.TrimSpace(fmt.Sprintf("%s The migration stopped at part %d of %d: `pgland show %s` has it.", refusal.Hint, part.Number, len(j.parts), failed.ID))
 	if part.Number > 1 {
 		refusal.Hint += " The earlier parts stay, so delete their statements before you submit the file again."
@@ -142,11 +152,46 @@ func (j *landingJob) applyMigrationLimits(ctx context.Context, request *landing.
 		return err
 	}
 	request.IsolatedSequences = approved.sequences
+	if approved.isSeeding {
+		request.Shadow = nil // No rollback restores the values that staging draws.
+	}
+	err = j.addOwnValues(ctx, approved)
+	if err != nil {
+		return err
+	}
 	hasAllRows := request.AuthorResult.HasAllRows
 	request.AuthorResult = approved.Result
 	request.AuthorResult.HasAllRows = hasAllRows
 	request.AuthorEvidence = new(*request.AuthorEvidence)
 	request.AuthorEvidence.Baseline = approved.Baseline
+	return nil
+}
+
+// addOwnValues tells the baseline of approved which values the migration's earlier data changes have written.
+func (j *landingJob) addOwnValues(ctx context.Context, approved rehearsedChange) error {
+	if len(approved.earlier) == 0 || len(approved.Baseline) == 0 {
+		return nil
+	}
+	ids, err := j.Store.ListLandedPartIDs(ctx, j.SeriesID)
+	if err != nil {
+		return err
+	}
+	for _, number := range slices.Sorted(maps.Keys(approved.earlier)) {
+		part, err := j.Store.GetProposal(ctx, ids[number])
+		if err != nil {
+			return err
+		}
+		var writes []rowlog.Write
+		if part.Verdict != nil && part.Verdict.Result != nil && part.Verdict.Result.HasAllRows {
+			writes, err = j.Store.ReadRowLog(ctx, part.ID, model.StageLanding, part.Verdict.Result)
+		}
+		if err == nil {
+			err = approved.Baseline.AddOwnValues(writes, approved.earlier[number].Baseline)
+		}
+		if err != nil && !errors.Is(err, store.ErrValuesRemoved) {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -158,8 +203,9 @@ func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, e
 	}
 	j.authorPoint = stored.Report.BranchPoint
 	var several struct {
-		Changes   map[int]rehearsedChange             `json:"migration_changes"`
-		Sequences map[int]execution.SequencePositions `json:"migration_sequences"`
+		Changes      map[int]rehearsedChange             `json:"migration_changes"`
+		Sequences    map[int]execution.SequencePositions `json:"migration_sequences"`
+		SeedingParts []int                               `json:"migration_seeding_parts"`
 	}
 	err = json.Unmarshal(stored.Evidence, &several)
 	if err != nil {
@@ -167,7 +213,7 @@ func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, e
 	}
 	if several.Changes == nil {
 		evidence, err := rehearsal.DecodeEvidence(stored.EvidenceFormat, stored.Evidence)
-		change := rehearsedChange{Result: stored.Report.Result, Baseline: evidence.Baseline}
+		change := rehearsedChange{Result: stored.Report.Result, Baseline: evidence.Baseline, isSeeding: len(several.SeedingParts) > 0}
 		for _, positions := range several.Sequences {
 			change.sequences = positions
 		}
@@ -178,8 +224,12 @@ func (j *landingJob) loadApprovedChange(ctx context.Context) (rehearsedChange, e
 	if index < 0 {
 		return rehearsedChange{}, cmp.Or(err, store.ErrLeaseLost)
 	}
-	change := several.Changes[parts[index].Number]
-	change.sequences = several.Sequences[parts[index].Number]
+	number := parts[index].Number
+	change := several.Changes[number]
+	change.sequences = several.Sequences[number]
+	change.isSeeding = slices.Contains(several.SeedingParts, number)
+	change.earlier = several.Changes
+	maps.DeleteFunc(change.earlier, func(otherNumber int, _ rehearsedChange) bool { return otherNumber >= number })
 	return change, nil
 }
 

@@ -32,7 +32,12 @@ type migrationEvidence struct {
 	Changes map[int]rehearsedChange `json:"migration_changes,omitempty"`
 	// Sequences has, by the part's number, the new sequences that a data change uses, with their positions before it.
 	Sequences map[int]execution.SequencePositions `json:"migration_sequences,omitempty"`
+	// SeedingParts has the number of each data change that draws at most maxSeededValueCount values from one of those.
+	SeedingParts []int `json:"migration_seeding_parts,omitempty"`
 }
+
+// maxSeededValueCount is the number of a new sequence's values up to which a file can be expected to refer to them by constants.
+const maxSeededValueCount = 1000
 
 // rehearsedChange is what the drift limit and the overwrite rule compare a data change with.
 type rehearsedChange struct {
@@ -40,6 +45,10 @@ type rehearsedChange struct {
 	Baseline overwrite.Baseline `json:"baseline"`
 	// sequences is its entry of [migrationEvidence.Sequences].
 	sequences execution.SequencePositions
+	// isSeeding is true for one of [migrationEvidence.SeedingParts].
+	isSeeding bool
+	// earlier has the earlier data changes by the numbers of their parts.
+	earlier map[int]rehearsedChange
 }
 
 // migrationRehearsal commits the parts of a file on the branch, in their order.
@@ -208,6 +217,11 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	return update, rehearsed.Evidence, err
 }
 
+// countDrawnValuesSQL returns the number of values by which the sequence $1 has moved from the position $2, which can be NULL, to $3.
+const countDrawnValuesSQL = `
+	SELECT (($3::pg_catalog.numeric - coalesce($2::pg_catalog.numeric, seqstart::pg_catalog.numeric - seqincrement)) / seqincrement)::bigint
+	FROM pg_catalog.pg_sequence WHERE seqrelid = $1::pg_catalog.text::pg_catalog.regclass`
+
 // recordUsedSequences follows the first execution of the next part. initial has the positions that preceded it.
 func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *execution.Session, initial execution.SequencePositions) error {
 	current, err := r.schema.ReadNewSequences(ctx, session.GetConnection())
@@ -217,6 +231,14 @@ func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *e
 	})
 	if len(used) > 0 {
 		r.evidence.Sequences[len(r.parts)+1] = used
+	}
+	for name := range used {
+		var valueCount int64
+		err = session.GetConnection().QueryRow(ctx, countDrawnValuesSQL, name, used[name], current[name]).Scan(&valueCount)
+		if err != nil || valueCount <= maxSeededValueCount {
+			r.evidence.SeedingParts = append(r.evidence.SeedingParts, len(r.parts)+1)
+			break
+		}
 	}
 	return err
 }

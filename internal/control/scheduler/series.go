@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/base/clock"
+	"github.com/pgland/pgland/internal/base/failpoint"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/store"
@@ -166,12 +167,18 @@ func (j *seriesJob) bindDivision(ctx context.Context) error {
 	}
 	j.rehearsed = stored.result
 	j.seriesRehearsals.Store(j.ProposalID, stored)
-	tables, err := catalog.Load(ctx, j.session.GetConnection())
+	connection := j.session.GetConnection()
+	tables, err := catalog.Load(ctx, connection)
+	if err != nil {
+		return err
+	}
+	failpoint.Inject("series_before_bind")
+	division, err := series.Bind(ctx, connection, tables, file)
 	if err == nil {
-		j.division, err = series.Bind(ctx, j.session.GetConnection(), tables, file)
+		err = j.getMoveGuard(j.ProposalID).SetDivision(ctx, connection, division)
 	}
 	if err == nil {
-		err = j.getMoveGuard(j.ProposalID).SetDivision(ctx, j.session.GetConnection(), j.division)
+		j.division = division // After an error the outdated one stays, so the next call binds again.
 	}
 	return err
 }

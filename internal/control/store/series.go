@@ -54,6 +54,19 @@ func (s *Store) ListCurrentParts(ctx context.Context, seriesID string) ([]Part, 
 	})
 }
 
+// ListLandedPartIDs returns the IDs of the landed parts of a series, by their numbers.
+func (s *Store) ListLandedPartIDs(ctx context.Context, seriesID string) (map[int]string, error) {
+	ids := map[int]string{}
+	var number int
+	var id string
+	rows, _ := s.pool.Query(ctx, `SELECT part_number, id FROM pgland.proposals WHERE series_id = $1 AND state = 'landed'`, seriesID)
+	_, err := pgx.ForEachRow(rows, []any{&number, &id}, func() error {
+		ids[number] = id
+		return nil
+	})
+	return ids, err
+}
+
 // AddPart stores the part that follows previous, which is the zero Part for the first one, and
 // requests its landing. It does nothing if the lease is lost, or previous has a successor that is not refused.
 func (s *Store) AddPart(ctx context.Context, series Lease, previous Part, source, keyRange string) error {

@@ -155,8 +155,8 @@ func TestResubmissionCompletesAHalfAppliedColumn(t *testing.T) {
 func TestBuildThatWouldFailValidWritesIsRefused(t *testing.T) {
 	f := newFixture(t)
 	for sql, message := range map[string]string{
-		`ALTER TABLE plans ADD UNIQUE (name) DEFERRABLE`: "deferrable key",
-		`CREATE UNIQUE INDEX ON plans (id)`:              "ON CONFLICT",
+		`ALTER TABLE plans ADD UNIQUE (name) DEFERRABLE`:       "deferrable key",
+		`CREATE UNIQUE INDEX ON plans (id) NULLS NOT DISTINCT`: "ON CONFLICT",
 	} {
 		require.Contains(t, requireRefusal(t, f.rehearseMigration(sql), model.ReasonUnsupported).Message, message)
 	}
@@ -406,4 +406,48 @@ func TestNewColumnSharesAFenceOnlyWithWhatDependsOnIt(t *testing.T) {
 		require.NoError(t, err, sql)
 		assert.Len(t, steps, expectedStepCount, sql)
 	}
+}
+
+// The schema "Other" already has the table and the column that the block adds to public.
+func TestBlockIgnoresTheTablesOfAnotherSchema(t *testing.T) {
+	const blockFormat = `BEGIN; CREATE TABLE %[1]sroles (id int PRIMARY KEY); INSERT INTO %[1]sroles VALUES (1);
+		ALTER TABLE %[1]splans ADD role_id int; %[2]s; COMMIT`
+	for name, test := range map[string]struct {
+		sql       string
+		isRefused bool
+	}{
+		"qualified":      {fmt.Sprintf(blockFormat, "public.", `UPDATE public.plans SET role_id = 1`), false},
+		"unqualified":    {`SET search_path = public, "Other";` + fmt.Sprintf(blockFormat, "", `UPDATE plans SET role_id = 1`), false},
+		"another schema": {fmt.Sprintf(blockFormat, "", `UPDATE public.accounts SET balance = 1; CREATE INDEX ON plans (name); UPDATE "Other".plans SET role_id = 1`), true},
+		"another path":   {fmt.Sprintf(blockFormat, "", `UPDATE public.accounts SET balance = 1; CREATE INDEX ON plans (name); SET search_path = "Other"; UPDATE plans SET role_id = 1`), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			runPsql(t, f.branch, `CREATE TABLE "Other".roles (id int); CREATE TABLE "Other".plans (id int, role_id int)`)
+			err := f.rehearseMigration(test.sql)
+			if test.isRefused {
+				require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "effect of only one")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+// The rehearsal compares each result with that of the statement as written.
+func TestImpliedUniqueIndexEqualsThatOfPsql(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`CREATE UNIQUE INDEX by_day ON ledger (day, id); CREATE UNIQUE INDEX by_name ON plans (lower(name)) NULLS NOT DISTINCT WHERE id > 0;
+		CREATE UNIQUE INDEX by_id ON events (id)`)
+	for _, sql := range []string{
+		`ALTER TABLE ledger ADD PRIMARY KEY (id, day)`,
+		`CREATE UNIQUE INDEX ON ledger (day DESC, id) INCLUDE (amount) WHERE amount > 0`,
+		`BEGIN; DROP INDEX by_name; CREATE UNIQUE INDEX by_name ON plans (lower(name)) NULLS NOT DISTINCT WHERE id > 0 AND id < 9; COMMIT`,
+		`DROP INDEX by_id; CREATE UNIQUE INDEX by_active_id ON events (id) WHERE amount > 0`,
+	} {
+		f.landMigration(sql)
+	}
+	require.Equal(t, dumpDatabase(t, f.branch), dumpDatabase(t, f.primary))
+	_, err := f.admin.Exec(t.Context(), `INSERT INTO plans VALUES (3, 'FREE')`)
+	require.ErrorContains(t, err, "by_name")
 }

@@ -98,7 +98,8 @@ func (b builder) verifyBuilds(ctx context.Context, step schemastep.Step) error {
 }
 
 func (b builder) runScan(ctx context.Context, build schemastep.Build) error {
-	problem, err := findUnprovenScanCode(ctx, b.session, build)
+	problem, release, err := protectScanCode(ctx, b.session, build)
+	defer release()
 	switch {
 	case err != nil:
 		return err
@@ -113,18 +114,18 @@ func (b builder) runScan(ctx context.Context, build schemastep.Build) error {
 	}
 }
 
-// runUnguardedScan repeats the proof afterwards, because no lock keeps another session from replacing a function.
+// runUnguardedScan repeats the proof afterwards, for a schema change that has fired no event trigger.
 func (b builder) runUnguardedScan(ctx context.Context, build schemastep.Build) error {
 	err := b.session.execute(ctx, build.Scan)
 	if err != nil {
 		return err
 	}
-	problem, err := findUnprovenScanCode(ctx, b.session, build)
-	if problem == "" {
+	proof, err := proveScanCode(ctx, b.session, build)
+	if proof.problem == "" {
 		return err
 	}
 	return &model.Refusal{
-		Reason: model.ReasonDrift, Message: "after a schema change during the scan of " + build.Table + ", its expressions can reach " + problem + ", which can have run without guards",
+		Reason: model.ReasonDrift, Message: "after a schema change during the scan of " + build.Table + ", its expressions can reach " + proof.problem + ", which can have run without guards",
 		Hint: "Examine what that code has written, and submit the file again.",
 	}
 }
@@ -142,7 +143,8 @@ func (b builder) addConstraint(ctx context.Context, step schemastep.Step, build 
 // runProbe reads the rows that VALIDATE CONSTRAINT would, and so ignores row security.
 func (b builder) runProbe(ctx context.Context, build schemastep.Build) error {
 	connection := b.session.GetConnection()
-	problem, err := findUnprovenScanCode(ctx, b.session, build)
+	problem, release, err := protectScanCode(ctx, b.session, build)
+	defer release()
 	if err != nil {
 		return err
 	}

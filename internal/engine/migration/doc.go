@@ -14,5 +14,6 @@
 //     wrote a row or replaced a table's file. The data change therefore sees the rows that it would under psql.
 //  6. The application's code runs with the guards of an execution, or is proven to only compute a value.
 //  7. A step commits only if its names denote what they did in the rehearsal, which it verifies under its tables' locks.
+//     Its fence then fails if another command has altered those tables since.
 //  8. One step at a time has objects with a marker on a table.
 package migration

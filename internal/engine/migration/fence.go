@@ -25,7 +25,7 @@ func (s *session) listLockableTables(ctx context.Context, names []string) ([]str
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// runFence commits transaction in a fence, with the step's verdict if isLast. It calls verify while no other command can alter the tables.
+// runFence commits transaction in a fence, with the step's verdict if isLast. It commits only if no other command has altered the tables since it called verify.
 func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transaction, isLast bool, verify func(context.Context) error) error {
 	fences := w.lander.Fences
 	connection := w.session.GetConnection()
@@ -54,7 +54,10 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 	defer finish()
 	return fences.Run(ctx, fence.Transaction{Connection: connection, LockWait: maintenanceLockWait}, func(ctx context.Context, guard *fence.Guard) error {
 		var baseline guardBaseline
-		err := w.prepareFence(ctx, guard, verifiedTables, isLast, verify)
+		verified, err := w.verifyTables(ctx, guard, verifiedTables, verify)
+		if err == nil {
+			err = w.prepareFence(ctx, isLast)
+		}
 		if err == nil && isGuarded {
 			err = w.session.beginGuard(ctx)
 		}
@@ -75,6 +78,7 @@ func (w *stepWorker) runFence(ctx context.Context, transaction schemastep.Transa
 		batch.Queue(`SELECT pg_catalog.set_config('lock_timeout', $1, true), pg_catalog.set_config('pgland.fence_started_at', pg_catalog.date_part('epoch', pg_catalog.clock_timestamp())::pg_catalog.numeric::pg_catalog.text, true)`,
 			fmt.Sprint(fences.GetWaitLimit().Milliseconds()*2/3))
 		queueStatements(batch, transaction, tables, baseline)
+		batch.Queue(`SELECT pgland.require_other_change_count($1, $2::pg_catalog.oid[], $3)`, w.session.secret, verified.oids, verified.changeCount)
 		if isGuarded {
 			w.session.queueGuardEnd(batch, baseline)
 		}
@@ -99,11 +103,21 @@ func (w *stepWorker) needsGuard(ctx context.Context, transaction schemastep.Tran
 func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, tables []string, baseline guardBaseline) {
 	// Customers write the tables in an unknown order. The opposite one would deadlock in every attempt.
 	rand.Shuffle(len(tables), func(left, right int) { tables[left], tables[right] = tables[right], tables[left] })
+	// PostgreSQL fails a reader at once if it writes a table on which the step has one lock, and waits for a stronger one.
+	canUpgradeLock := len(transaction.ExclusiveTables) > 0 && len(transaction.Statements)+len(transaction.ReferencedTables) > 1
 	for _, table := range tables {
-		if !slices.Contains(transaction.ReferencedTables, table) {
+		isReferenced := slices.Contains(transaction.ReferencedTables, table)
+		if !isReferenced && !canUpgradeLock {
 			break
 		}
-		batch.Queue(fmt.Sprintf("LOCK TABLE %s IN %s MODE", table, transaction.ReferenceLockMode))
+		switch {
+		case canUpgradeLock && slices.Contains(transaction.ExclusiveTables, table):
+			batch.Queue("LOCK TABLE ONLY " + table + " IN ACCESS EXCLUSIVE MODE")
+		case isReferenced:
+			batch.Queue(fmt.Sprintf("LOCK TABLE %s IN %s MODE", table, transaction.ReferenceLockMode))
+		default:
+			batch.Queue("LOCK TABLE ONLY " + table + " IN SHARE ROW EXCLUSIVE MODE")
+		}
 	}
 	for index, sql := range transaction.Statements {
 		if index > 0 {
@@ -113,27 +127,48 @@ func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, table
 	}
 }
 
-// prepareFence does the work that blocks no customer. tables has those that the role can lock.
-func (w *stepWorker) prepareFence(ctx context.Context, guard *fence.Guard, tables []string, isLast bool, verify func(context.Context) error) error {
-	for _, table := range tables {
-		guard.SetActivity("waiting for a vacuum or a schema change of " + table)
-		err := w.session.execute(ctx, "LOCK TABLE "+table+" IN SHARE UPDATE EXCLUSIVE MODE")
-		if err != nil {
-			return err
-		}
+// verifiedState has the tables of a fence, and the result of pgland.count_other_changes when they were verified.
+type verifiedState struct {
+	oids        []uint32
+	changeCount int64
+}
+
+// verifyTables calls verify while no other command can alter tables, which the role can lock. It keeps no lock:
+// a reader that requests one in conflict with it, while the fence waits for that reader, would get a deadlock error at once.
+func (w *stepWorker) verifyTables(ctx context.Context, guard *fence.Guard, tables []string, verify func(context.Context) error) (verified verifiedState, err error) {
+	err = w.session.execute(ctx, "SAVEPOINT verification")
+	for index := 0; err == nil && index < len(tables); index++ {
+		guard.SetActivity("waiting for a vacuum or a schema change of " + tables[index])
+		err = w.session.execute(ctx, "LOCK TABLE "+tables[index]+" IN SHARE UPDATE EXCLUSIVE MODE")
+	}
+	if err != nil {
+		return verified, err
 	}
 	guard.SetActivity("changing the schema")
-	if !w.isCleanup {
-		preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
-		if isLast {
-			preparation = `SELECT pgland.prepare_schema_verdict($1, $2, $3)`
-		}
-		_, err := w.session.GetConnection().Exec(ctx, preparation, w.session.secret, w.ProposalID, w.Token)
-		if err != nil {
-			return err
-		}
+	verified.oids, err = w.session.resolveTables(ctx, tables...)
+	if err == nil {
+		err = w.session.GetConnection().QueryRow(ctx, `SELECT pgland.count_other_changes($1, $2::pg_catalog.oid[])`, w.session.secret, verified.oids).Scan(&verified.changeCount)
 	}
-	return verify(ctx)
+	if err == nil {
+		err = verify(ctx)
+	}
+	if err != nil {
+		return verified, err
+	}
+	return verified, w.session.execute(ctx, "ROLLBACK TO verification", "RELEASE verification")
+}
+
+// prepareFence verifies the lease, which blocks no customer.
+func (w *stepWorker) prepareFence(ctx context.Context, isLast bool) error {
+	if w.isCleanup {
+		return nil
+	}
+	preparation := `SELECT pgland.prepare_schema_build($1, $2, $3)`
+	if isLast {
+		preparation = `SELECT pgland.prepare_schema_verdict($1, $2, $3)`
+	}
+	_, err := w.session.GetConnection().Exec(ctx, preparation, w.session.secret, w.ProposalID, w.Token)
+	return err
 }
 
 // waitForMaintenance waits for a vacuum or a schema change of table without a snapshot, for which a concurrent index build would wait in turn.

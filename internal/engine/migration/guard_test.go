@@ -1,7 +1,9 @@
 package migration_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,8 +166,35 @@ func TestFunctionThatIsReplacedDuringABuildWritesNoRow(t *testing.T) {
 	}
 	pgtest.Execute(t, customer, `CREATE OR REPLACE FUNCTION get_factor() RETURNS int LANGUAGE plpgsql AS
 		'BEGIN INSERT INTO public.events (id) VALUES (0); RETURN 2; END'; COMMIT`)
-	require.Contains(t, requireRefusal(t, <-landed, model.ReasonDrift).Message, "get_factor")
-	if rowCount := pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM events WHERE id = 0`); rowCount > 0 {
-		t.Skipf("expected failure: the build has inserted %d rows", rowCount)
+	require.Contains(t, requireRefusal(t, <-landed, model.ReasonUnsupported).Message, "get_factor")
+	require.Zero(t, pgtest.QueryValue[int](t, f.admin, `SELECT count(*) FROM events WHERE id = 0`))
+}
+
+// Only a function that the build can reach makes it start again.
+func TestBuildSurvivesHarmlessReplacementsOfFunctions(t *testing.T) {
+	for name, expectedCount := range map[string]int{"get_factor": 1, "get_other_factor": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runPsqlOnBoth(`CREATE FUNCTION get_factor() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2; END';
+				CREATE FUNCTION scale_id(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN id * public.get_factor(); END'`)
+			request := f.newRequest(f.planStep(`CREATE INDEX ON plans (scale_id(id))`))
+			terminationCount := 0
+			request.ReportProgress = func(_ context.Context, _ string, failed *model.Attempt) error {
+				if failed != nil && strings.Contains(failed.Detail, pgerrcode.AdminShutdown) {
+					terminationCount++
+				}
+				return nil
+			}
+			customer := pgtest.Connect(t, f.primary.AppURL)
+			pgtest.Execute(t, customer, `BEGIN; UPDATE plans SET name = name WHERE id = 1`)
+			landed := make(chan error, 1)
+			go func() { landed <- f.lander.Land(t.Context(), request) }()
+			for !pgtest.QueryValue[bool](t, f.admin, `SELECT EXISTS (SELECT FROM pgland.list_step_builds())`) {
+				time.Sleep(10 * time.Millisecond)
+			}
+			pgtest.Execute(t, customer, `CREATE OR REPLACE FUNCTION `+name+`() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 + 1; END'; COMMIT`)
+			require.NoError(t, <-landed)
+			require.Equal(t, expectedCount, terminationCount)
+		})
 	}
 }

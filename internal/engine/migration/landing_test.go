@@ -8,9 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
@@ -229,5 +231,103 @@ func TestRenamedObjectIsStillTheExistingOne(t *testing.T) {
 	for _, sql := range []string{`GRANT SELECT ON offers TO PUBLIC`, `GRANT SELECT (label) ON offers TO PUBLIC`} {
 		_, err = rehearser.Apply(t.Context(), f.parseMigration(sql).Sections[0].SchemaStatements)
 		require.Contains(t, requireRefusal(t, err, model.ReasonUnsupported).Message, "would change the privileges")
+	}
+}
+
+// A step that held a weaker lock on the table while it waits would make PostgreSQL fail the reader at once.
+func TestReaderWinsTheDeadlockWithAStep(t *testing.T) {
+	const triggerSQL = `CREATE TRIGGER skip_equal BEFORE UPDATE ON plans FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();`
+	for name, test := range map[string]struct{ stepSQL, readerSQL string }{
+		"lock":                  {`ALTER TABLE plans ADD note text`, `LOCK plans`},
+		"write beside two":      {`BEGIN; ` + triggerSQL + `ALTER TABLE plans ADD note text; COMMIT`, `UPDATE plans SET name = 'basic' WHERE id = 1`},
+		"lock beside a new key": {`ALTER TABLE plans ADD UNIQUE (name)`, `LOCK plans`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			request := f.newRequest(f.planStep(test.stepSQL))
+			reader := pgtest.Connect(t, f.primary.AppURL)
+			pgtest.Execute(t, reader, `BEGIN; SELECT FROM plans`)
+			landed := make(chan error, 1)
+			go func() { landed <- f.lander.Land(t.Context(), request) }()
+			f.waitForLockRequest()
+			_, err := reader.Exec(t.Context(), test.readerSQL)
+			pgtest.Execute(t, reader, `ROLLBACK`)
+			require.NoError(t, <-landed)
+			require.NoError(t, err)
+		})
+	}
+}
+
+// waitForLockRequest returns once a session waits for a lock on plans.
+func (f *fixture) waitForLockRequest() {
+	for !pgtest.QueryValue[bool](f.t, f.admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'plans'::regclass AND NOT granted
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// The reader alters the table after the step has verified it, and before the step gets its lock.
+func TestStepIsRefusedForAChangeWhileItWaits(t *testing.T) {
+	for _, readerSQL := range []string{
+		`ALTER TABLE plans RENAME name TO title; ALTER TABLE plans ADD name int`,
+		`ALTER TABLE plans RENAME TO old_plans; CREATE TABLE plans (id int, name int)`,
+	} {
+		t.Run(readerSQL, func(t *testing.T) {
+			f := newFixture(t)
+			request := f.newRequest(f.planStep(`ALTER TABLE plans RENAME name TO label`))
+			reader := pgtest.Connect(t, f.primary.AppURL)
+			pgtest.Execute(t, reader, `BEGIN; SELECT FROM plans`)
+			landed := make(chan error, 1)
+			go func() { landed <- f.lander.Land(t.Context(), request) }()
+			f.waitForLockRequest()
+			pgtest.Execute(t, reader, readerSQL+`; COMMIT`)
+			requireRefusal(t, <-landed, model.ReasonDrift)
+		})
+	}
+}
+
+// The reader's snapshot keeps the index ready but invalid. PostgreSQL enforces a unique one then, and does not use it as an arbiter.
+func TestImpliedUniqueBuildFailsNoUpsert(t *testing.T) {
+	const upsertSQL = `INSERT INTO events VALUES (extract(epoch FROM clock_timestamp())::numeric * 500 % 1000000000, 1, 1)
+		ON CONFLICT (id) WHERE amount > 0 DO UPDATE SET account_id = events.account_id + 1`
+	for name, sql := range map[string]string{
+		"stricter predicate": `CREATE UNIQUE INDEX by_active_id ON events (id) WHERE amount > 0`,
+		"constraint":         `ALTER TABLE events ADD UNIQUE (id)`,
+		"replacement":        `BEGIN; DROP INDEX by_id; CREATE UNIQUE INDEX by_id ON events (id) WHERE amount > 0; COMMIT`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runPsqlOnBoth(`CREATE UNIQUE INDEX by_id ON events (id)`)
+			request := f.newRequest(f.planStep(sql))
+			reader := pgtest.Connect(t, f.primary.AppURL)
+			pgtest.Execute(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+			landed := make(chan error, 1)
+			go func() { landed <- f.lander.Land(t.Context(), request) }()
+			for !pgtest.QueryValue[bool](t, f.admin, `SELECT EXISTS (SELECT FROM pgland.list_step_builds() JOIN pg_index ON indexrelid = object_oid WHERE indisready)`) {
+				time.Sleep(10 * time.Millisecond)
+			}
+			var customers errgroup.Group
+			var hasLanded atomic.Bool
+			for range 4 {
+				customer := pgtest.Connect(t, f.primary.AppURL)
+				pgtest.Execute(t, customer, `SET synchronous_commit = off`)
+				customers.Go(func() (err error) {
+					for err == nil && !hasLanded.Load() {
+						_, err = customer.Exec(t.Context(), upsertSQL)
+					}
+					return err
+				})
+			}
+			time.Sleep(2 * time.Second)
+			pgtest.Execute(t, reader, `COMMIT`)
+			err := <-landed
+			hasLanded.Store(true)
+			require.NoError(t, errors.Join(err, customers.Wait()))
+			if name != "replacement" {
+				pgtest.Execute(t, reader, `DROP INDEX by_id`)
+			}
+			_, err = reader.Exec(t.Context(), `INSERT INTO events VALUES (1, 1, 1)`)
+			require.Equal(t, pgerrcode.UniqueViolation, sqlstate.GetCode(err))
+		})
 	}
 }

@@ -141,7 +141,12 @@ func (r *Rehearser) applyGroup(ctx context.Context, current *session, statements
 		return nil, explainArrangement(newStatementRefusal(statements[0], errors.New("its online steps give another schema: "+difference)), steps)
 	}
 	if statements[0].IsInBlock {
-		err = loadBlockCode(ctx, current, r.getBlock(statements[0].TransactionNumber))
+		block := r.getBlock(statements[0].TransactionNumber)
+		block.SettingCount = len(statements[0].Settings)
+		err = current.GetConnection().QueryRow(ctx, `SELECT pg_catalog.current_schemas(false)::pg_catalog.text[]`).Scan(&block.SearchPath)
+		if err == nil {
+			err = loadBlockCode(ctx, current, block)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -179,11 +184,14 @@ func (r *Rehearser) applyStep(ctx context.Context, current *session, step *schem
 			return err
 		}
 	}
-	err := newBranchBuilder(current).completeBuilds(ctx, *step)
+	err := useImplications(ctx, current, step)
+	if err == nil {
+		err = newBranchBuilder(current).completeBuilds(ctx, *step)
+	}
 	if err != nil {
 		return err
 	}
-	return current.commitGuarded(ctx, step.Commit.Statements...)
+	return commitRecordingLocks(ctx, current, &step.Commit)
 }
 
 // trackTables extends ChangedTables and AffectedTables. actual is the schema after the steps of the statement's group.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/schemastep"
 )
 
@@ -48,8 +49,16 @@ type reachableCode struct {
 	IsApplicationObject bool
 }
 
-// findUnprovenScanCode is findUnprovenCode for the scans of build. A literal gets the type of a column, whose input can check a domain.
-func findUnprovenScanCode(ctx context.Context, current *session, build schemastep.Build) (problem string, err error) {
+// codeProof is the result of following the names in some code.
+type codeProof struct {
+	// problem describes code that could do more than compute a value. It is "" if there is none.
+	problem string
+	// names has those that were followed, if any denotes a function or a type of the application.
+	names []string
+}
+
+// proveScanCode is proveCode for the scans of build. A literal gets the type of a column, whose input can check a domain.
+func proveScanCode(ctx context.Context, current *session, build schemastep.Build) (proof codeProof, err error) {
 	texts := build.ListEvaluatedSQL()
 	// An index or a comparison calls these without any name.
 	supportCalls, err := queryCatalog(ctx, current, pgx.RowTo[string], `
@@ -58,23 +67,28 @@ func findUnprovenScanCode(ctx context.Context, current *session, build schemaste
 		  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')`)
 	texts = slices.Concat(texts, supportCalls)
 	if err != nil || len(texts) == 0 {
-		return "", err
+		return proof, err
 	}
 	tableOIDs, err := current.resolveTables(ctx, build.Table)
 	if err != nil {
-		return "", err
+		return proof, err
 	}
 	typeNames, err := queryCatalog(ctx, current, pgx.RowTo[string], `
 		SELECT quote_ident(typname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
 		WHERE attrelid = ANY ($1::oid[]) AND t.oid >= 16384 AND typtype <> 'e' AND (typtype <> 'b' OR typelem <> 0)`, tableOIDs)
 	if err != nil {
-		return "", err
+		return proof, err
 	}
-	return findUnprovenCode(ctx, current, slices.Concat(texts, typeNames)...)
+	return proveCode(ctx, current, slices.Concat(texts, typeNames)...)
 }
 
 // findUnprovenCode describes code that texts can reach, and that could do more than compute a value. It returns "" if there is none.
 func findUnprovenCode(ctx context.Context, current *session, texts ...string) (problem string, err error) {
+	proof, err := proveCode(ctx, current, texts...)
+	return proof.problem, err
+}
+
+func proveCode(ctx context.Context, current *session, texts ...string) (proof codeProof, err error) {
 	var names, calledNames []string
 	includesDomains := false
 	isVisited := map[string]bool{"": true}
@@ -82,20 +96,20 @@ func findUnprovenCode(ctx context.Context, current *session, texts ...string) (p
 		for _, text := range texts {
 			found, err := schemastep.ListIdentifiers(text)
 			if err != nil || slices.Contains(found.All, "execute") {
-				return "dynamic SQL, or code that pgland cannot scan", nil //nolint:nilerr // Code that cannot be scanned is unproven.
+				return codeProof{problem: "dynamic SQL, or code that pgland cannot scan"}, nil //nolint:nilerr // Code that cannot be scanned is unproven.
 			}
 			names = append(names, found.All...)
 			calledNames = append(calledNames, found.Callable...)
 		}
 		codes, err := queryCatalog(ctx, current, pgx.RowToStructByPos[reachableCode], listReachableCodeSQL, names, calledNames, includesDomains)
 		if err != nil {
-			return "", err
+			return proof, err
 		}
 		texts = nil
 		isExtended = false
 		for _, code := range codes {
 			if code.Problem != "" {
-				return code.Problem, nil
+				return codeProof{problem: code.Problem}, nil
 			}
 			isExtended = isExtended || !isVisited[code.Text] || code.IsApplicationObject && !includesDomains
 			includesDomains = includesDomains || code.IsApplicationObject
@@ -103,5 +117,30 @@ func findUnprovenCode(ctx context.Context, current *session, texts ...string) (p
 			texts = append(texts, code.Text)
 		}
 	}
-	return "", nil
+	if includesDomains {
+		proof.names = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	return proof, nil
+}
+
+// protectScanCode is proveScanCode, after which a schema change that can outdate the proof first ends the session.
+// The caller calls release after its scan, also if there is an error.
+func protectScanCode(ctx context.Context, current *session, build schemastep.Build) (problem string, release func(), err error) {
+	var registered []string
+	release = func() {
+		if registered != nil && current.execute(ctx, `SELECT pg_catalog.pg_advisory_unlock_all()`) != nil {
+			current.Close()
+		}
+	}
+	for {
+		proof, err := proveScanCode(ctx, current, build)
+		if err != nil || proof.problem != "" || sliceset.ContainsAll(registered, proof.names) {
+			return proof.problem, release, err
+		}
+		registered = append(registered, proof.names...)
+		_, err = current.GetConnection().Exec(ctx, `SELECT pgland.register_scan_names($1::pg_catalog.text[])`, proof.names)
+		if err != nil {
+			return "", release, err
+		}
+	}
 }

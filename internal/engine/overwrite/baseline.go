@@ -37,6 +37,8 @@ type TableBaseline struct {
 	RebuiltRowCount int64 `json:"rebuilt_row_count,omitempty"`
 
 	isUnknown bool
+	// ownValues is the result of [Baseline.AddOwnValues].
+	ownValues map[ownCell]value
 }
 
 // ColumnBaseline describes one column in all rehearsed rows, including the omitted ones.

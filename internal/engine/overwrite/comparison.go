@@ -110,7 +110,8 @@ func (r *Recorder) findViolation(change parsedChange) (found *violation) {
 	for _, protected := range root.protectedColumns {
 		cell := change.newCell(protected, cells)
 		dependsOnAge := trustsAge || cell.rehearsed.before == ""
-		if change.isUnchanged && dependsOnAge || cell.passes(r.clock) || r.rule.hasDirective(change.before.leaf, protected.name) {
+		if change.isUnchanged && dependsOnAge || cell.passes(r.clock) || r.rule.hasDirective(change.before.leaf, protected.name) ||
+			root.rehearsed.isOwnValue(key, protected.name, cell.before) {
 			continue
 		}
 		if found == nil {

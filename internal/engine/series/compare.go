@@ -20,12 +20,18 @@ import (
 // comparedRangeCount is the number of ranges of equal size that a rehearsal executes.
 const comparedRangeCount = 16
 
-// deferredConstraintsQuery lists the INITIALLY DEFERRED constraints that SET CONSTRAINTS can name. It omits a name that any other constraint shares.
-const deferredConstraintsQuery = `
-	SELECT coalesce(pg_catalog.string_agg(name, ', '), '') FROM (
-	  SELECT pg_catalog.format('%I.%I', nspname, conname) AS name FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
-	  WHERE pg_catalog.has_schema_privilege(n.oid, 'USAGE') AND pgland.is_user_schema(nspname) AND NOT pg_catalog.starts_with(conname, 'pgland_')
-	  GROUP BY 1 HAVING pg_catalog.bool_and(condeferred)) constraints`
+// constraintModesQuery returns the statements that give each constraint its initial mode after SET CONSTRAINTS ALL IMMEDIATE. A name cannot be deferred
+// if a constraint that is not deferrable shares it, so all are then deferred, and the others named. A name with both initial modes stays immediate.
+const constraintModesQuery = `
+	WITH names AS (
+	  SELECT pg_catalog.format('%I.%I', nspname, conname) AS name, pg_catalog.bool_or(NOT condeferrable) AS is_shared, pg_catalog.bool_or(condeferrable) AS is_deferrable,
+	    pgland.is_user_schema(nspname) AND NOT pg_catalog.starts_with(conname, 'pgland_')
+	      AND pg_catalog.bool_or(condeferred) AND pg_catalog.bool_and(condeferred OR NOT condeferrable) AS is_deferred
+	  FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
+	  WHERE pg_catalog.has_schema_privilege(n.oid, 'USAGE') AND NOT pg_catalog.pg_is_other_temp_schema(n.oid) AND n.oid <> pg_catalog.pg_my_temp_schema() GROUP BY nspname, conname)
+	SELECT pg_catalog.array_remove(CASE WHEN pg_catalog.bool_or(is_deferred AND is_shared)
+	  THEN ARRAY['SET CONSTRAINTS ALL DEFERRED', 'SET CONSTRAINTS ' || pg_catalog.string_agg(name, ', ') FILTER (WHERE is_deferrable AND NOT is_deferred) || ' IMMEDIATE']
+	  ELSE ARRAY['SET CONSTRAINTS ' || pg_catalog.string_agg(name, ', ') FILTER (WHERE is_deferred) || ' DEFERRED'] END, NULL) FROM names`
 
 // Rehearse rehearses the file as written in session, which is connected to a branch, and then in parts.
 func (d *Division) Rehearse(ctx context.Context, session *execution.Session, validateEffect func(model.Effect) error) (*rehearsal.Rehearsal, error) {
@@ -116,8 +122,8 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 	if err != nil {
 		return convertQueryError(err, d.key)
 	}
-	var deferredNames string
-	err = connection.QueryRow(ctx, deferredConstraintsQuery).Scan(&deferredNames)
+	var modeStatements []string
+	err = connection.QueryRow(ctx, constraintModesQuery).Scan(&modeStatements)
 	if err != nil {
 		return err
 	}
@@ -130,7 +136,7 @@ func (d *Division) executeParts(ctx context.Context, replay *rehearsal.Replay, m
 	for _, upper := range append(bounds, nil) {
 		keyRange.Lower = keyRange.Upper
 		keyRange.Upper = upper
-		err := d.executePart(ctx, replay.Transaction, keyRange, deferredNames)
+		err := d.executePart(ctx, replay.Transaction, keyRange, modeStatements)
 		_, isRewriteError := errors.AsType[*execution.RewriteError](err)
 		refusal, isRefusal := errors.AsType[*model.Refusal](err)
 		switch {
@@ -167,7 +173,7 @@ func (d *Division) listComparedBounds(ctx context.Context, querier catalog.Queri
 }
 
 // executePart runs the steps for keyRange. Its checks and effects see the row images of only this part.
-func (d *Division) executePart(ctx context.Context, transaction *execution.Transaction, keyRange KeyRange, deferredNames string) error {
+func (d *Division) executePart(ctx context.Context, transaction *execution.Transaction, keyRange KeyRange, modeStatements []string) error {
 	file, temporaryTables, err := d.restrictFile(keyRange)
 	if err != nil {
 		return err
@@ -177,9 +183,10 @@ func (d *Division) executePart(ctx context.Context, transaction *execution.Trans
 		return err
 	}
 	var parts []execution.Part
-	if keyRange.Lower != nil && deferredNames != "" {
-		// The previous part's deferred triggers have made every constraint immediate.
-		parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: "SET CONSTRAINTS " + deferredNames + " DEFERRED", IsSmall: true})
+	for _, sql := range modeStatements {
+		if keyRange.Lower != nil { // The previous part's deferred triggers have made every constraint immediate.
+			parts = append(parts, execution.Part{Step: execution.Step{Kind: execution.StepStatement}, SQL: sql, IsSmall: true})
+		}
 	}
 	for name := range temporaryTables {
 		parts = append(parts, execution.Part{

@@ -1,7 +1,7 @@
 package series
 
 // A part fails if one of its rows gets a value that a row of a later part still has. row_dependencies.go finds that for
-// the batch table's plain unique keys. This file asks PostgreSQL for the other indexes, and for those of other tables.
+// plain unique keys whose columns an update changes. This file asks PostgreSQL for the other cases.
 
 import (
 	"context"
@@ -21,14 +21,17 @@ import (
 )
 
 // listConflictIndexesSQL returns the unique indexes and exclusion constraints of the table $1, if the role can read it.
-// With $2 it omits the plain unique ones. Strategy 3 is the equality of a B-tree.
+// With $2 it omits the plain unique ones. The predicate of one that only a partition has includes that partition's bounds.
+// Strategy 3 is the equality of a B-tree.
 const listConflictIndexesSQL = `
-	SELECT indexrelid::pg_catalog.regclass::pg_catalog.text, coalesce(pg_catalog.pg_get_expr(indpred, indrelid), 'true'),
+	SELECT indexrelid::pg_catalog.regclass::pg_catalog.text, pg_catalog.concat_ws(' AND ', 'true', '(' || pg_catalog.pg_get_expr(indpred, indrelid) || ')',
+	    CASE WHEN indrelid <> $1::pg_catalog.oid THEN '(' || pg_catalog.pg_get_partition_constraintdef(indrelid) || ')' END),
 	  pg_catalog.array_agg(pg_catalog.pg_get_indexdef(indexrelid, number, false) || coalesce(' COLLATE ' || nullif(indcollation[number - 1], 0)::pg_catalog.regcollation, '') ORDER BY number),
 	  pg_catalog.array_agg(pg_catalog.format('OPERATOR(%s.%s)', oprnamespace::pg_catalog.regnamespace, oprname) ORDER BY number)
 	FROM pg_catalog.pg_index, pg_catalog.generate_series(1, indnkeyatts) number, pg_catalog.pg_operator o
-	WHERE indrelid = $1::pg_catalog.oid AND pg_catalog.has_table_privilege(indrelid, 'SELECT')
-	  AND (indisexclusion OR indisunique AND (NOT $2::pg_catalog.bool OR indpred IS NOT NULL OR indexprs IS NOT NULL))
+	WHERE pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT') AND (indrelid = $1::pg_catalog.oid
+	    OR indrelid IN (SELECT relid FROM pg_catalog.pg_partition_tree($1::pg_catalog.oid)) AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = indexrelid))
+	  AND (indisexclusion OR indisunique AND (NOT $2::pg_catalog.bool OR indrelid <> $1::pg_catalog.oid OR indpred IS NOT NULL OR indexprs IS NOT NULL))
 	  AND o.oid = coalesce((SELECT conexclop[number] FROM pg_catalog.pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND conexclop IS NOT NULL LIMIT 1), (
 	    SELECT amopopr FROM pg_catalog.pg_opclass c JOIN pg_catalog.pg_amop ON amopfamily = opcfamily
 	    WHERE c.oid = indclass[number - 1] AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3))

@@ -1,29 +1,36 @@
 package series
 
-// This file finds the writes to the batch table that a constraint allows only together with the write of a row with
-// a greater key. A part's bound can fall between any two keys, so the comparison of a few ranges can miss those.
+// This file finds the writes that a constraint allows only together with the write of a row with a greater
+// key, in the tables whose rows have the key. A part's bound can fall between any two keys, so the comparison of a few ranges can miss those.
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
 
-// valueChange selects the value of columns that a write adds to its row, or removes from it.
+// valueChange selects the value of columns that a write to the table with rootOID adds to its row, or removes from it.
 type valueChange struct {
+	rootOID uint32
 	columns []string
 	isAdded bool
 }
 
 // getValue returns false if write has no such value without a NULL.
 func (c valueChange) getValue(write execution.ParsedWrite) (value string, hasValue bool) {
+	if write.Table.RootOID != c.rootOID {
+		return "", false
+	}
 	values, hasValue := rowlog.GetValues(write.Before, c.columns)
 	otherValues, hasOtherValue := rowlog.GetValues(write.After, c.columns)
 	if c.isAdded {
@@ -43,38 +50,66 @@ type rowDependency struct {
 	prerequisiteKeys map[string][][]string
 }
 
-func (d *Division) listRowDependencies() (dependencies []*rowDependency) {
-	addDependency := func(dependent, prerequisite valueChange, kind string, columns []string) {
+// listRowDependencies takes the result of listKeyColumns.
+func (d *Division) listRowDependencies(keyColumns map[uint32][]string) (dependencies []*rowDependency) {
+	addDependency := func(dependent, prerequisite valueChange, kind string, table *catalog.Table, columns []string) {
 		dependencies = append(dependencies, &rowDependency{
-			dependent: dependent, prerequisite: prerequisite, constraint: fmt.Sprintf("%s (%s)", kind, strings.Join(columns, ", ")),
+			dependent: dependent, prerequisite: prerequisite, constraint: fmt.Sprintf("%s (%s) of %s", kind, strings.Join(columns, ", "), table.QualifiedName),
 			dependentKeys: map[string][][]string{}, prerequisiteKeys: map[string][][]string{},
 		})
 	}
-	changedNames := d.nestedUses.ChangedColumns[d.table.RootOID]
-	for _, columns := range d.table.UniqueKeys {
-		if !slices.Equal(columns, d.key.Columns) && slices.ContainsFunc(columns, func(name string) bool { return slices.Contains(changedNames, name) }) {
-			addDependency(valueChange{columns, true}, valueChange{columns, false}, "unique key", columns)
+	for _, oid := range slices.Sorted(maps.Keys(keyColumns)) {
+		table := d.tables.GetTable(oid)
+		if oid == d.table.RootOID {
+			table = d.table
 		}
-	}
-	for _, reference := range d.table.ForeignKeys {
-		if d.tables.GetRoot(reference.ReferencedOID) == d.tables.GetRoot(d.table.OID) {
-			addDependency(valueChange{reference.ReferencedColumns, false}, valueChange{reference.Columns, false}, "foreign key", reference.Columns)
-			addDependency(valueChange{reference.Columns, true}, valueChange{reference.ReferencedColumns, true}, "foreign key", reference.Columns)
+		changedNames := d.nestedUses.ChangedColumns[oid]
+		for _, columns := range table.UniqueKeys {
+			if !sliceset.ContainsAll(columns, keyColumns[oid]) && slices.ContainsFunc(columns, func(name string) bool { return slices.Contains(changedNames, name) }) {
+				addDependency(valueChange{oid, columns, true}, valueChange{oid, columns, false}, "unique key", table, columns)
+			}
+		}
+		for _, reference := range table.ForeignKeys {
+			referenced := d.tables.GetRoot(reference.ReferencedOID)
+			if referenced == nil || keyColumns[referenced.OID] == nil || joinsEqualKeys(reference, keyColumns[oid], keyColumns[referenced.OID]) {
+				continue
+			}
+			addDependency(valueChange{referenced.OID, reference.ReferencedColumns, false}, valueChange{oid, reference.Columns, false}, "foreign key", table, reference.Columns)
+			addDependency(valueChange{oid, reference.Columns, true}, valueChange{referenced.OID, reference.ReferencedColumns, true}, "foreign key", table, reference.Columns)
 		}
 	}
 	return dependencies
 }
 
+// joinsEqualKeys reports whether reference connects only rows of one part.
+func joinsEqualKeys(reference catalog.ForeignKey, keyColumns, referencedKeyColumns []string) bool {
+	for keyIndex, name := range keyColumns {
+		index := slices.Index(reference.Columns, name)
+		if index < 0 || reference.ReferencedColumns[index] != referencedKeyColumns[keyIndex] {
+			return false
+		}
+	}
+	return true
+}
+
 // verifyRowDependencies returns a *model.Refusal if a write of transaction, which has executed the whole file, can need one of a later part.
 func (d *Division) verifyRowDependencies(ctx context.Context, transaction *execution.Transaction) error {
-	dependencies := d.listRowDependencies()
+	keyColumns, err := d.listKeyColumns()
+	if err != nil {
+		return err
+	}
+	dependencies := d.listRowDependencies(keyColumns)
 	if len(dependencies) == 0 {
 		return nil
 	}
 	batch := &pgx.Batch{}
 	transaction.QueueWrites(batch, 0, func(write execution.ParsedWrite) error {
-		key, hasKey := rowlog.GetValues(write.Before, d.key.Columns)
-		if write.Table.RootOID != d.table.RootOID || !hasKey {
+		row := write.Before
+		if row == nil {
+			row = write.After
+		}
+		key, hasKey := rowlog.GetValues(row, keyColumns[write.Table.RootOID])
+		if !hasKey {
 			return nil
 		}
 		for _, dependency := range dependencies {
@@ -87,7 +122,7 @@ func (d *Division) verifyRowDependencies(ctx context.Context, transaction *execu
 		}
 		return nil
 	})
-	err := transaction.Send(ctx, batch)
+	err = transaction.Send(ctx, batch)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package series_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,16 +61,18 @@ func TestRehearsalKeepsADeferrableConstraintImmediateInEachPart(t *testing.T) {
 	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch items\nUPDATE items SET rank = rank + 1; UPDATE items SET rank = -rank"), "a part fails")
 }
 
-// This is expected to fail: SET CONSTRAINTS cannot tell two constraints of one name and schema apart.
+// SET CONSTRAINTS cannot tell two constraints of one name and schema apart.
 func TestRehearsalDefersAConstraintThatSharesItsName(t *testing.T) {
 	t.Parallel()
 	database := installtest.NewDatabase(t, `CREATE TABLE orders (id int PRIMARY KEY);
 		CREATE TABLE order_lines (order_id int CONSTRAINT order_key REFERENCES orders INITIALLY DEFERRED);
 		CREATE TABLE notes (order_id int CONSTRAINT order_key REFERENCES orders);
 		INSERT INTO orders SELECT generate_series(1, 40); INSERT INTO order_lines TABLE orders;`)
-	require.ErrorContains(t, rehearseSource(t, database, `-- pgland:batch orders
-		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`), "a part fails")
-	t.Skip("expected failure: the rehearsal checks the deferred constraint at once in each part but the first")
+	require.NoError(t, rehearseSource(t, database, `-- pgland:batch orders
+		CREATE TEMP TABLE removed AS TABLE orders; DELETE FROM orders; DELETE FROM order_lines USING removed WHERE order_id = removed.id`))
+	database.Exec(t, `SET ROLE app; CREATE TABLE items (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE);
+		INSERT INTO items SELECT n, CASE WHEN n < 20 THEN 2 * n ELSE n + 100 END FROM generate_series(1, 60) n`)
+	assert.ErrorContains(t, rehearseSource(t, database, "-- pgland:batch items\nUPDATE items SET rank = rank + 1; UPDATE items SET rank = -rank"), "a part fails")
 }
 
 // The compared ranges have no bound between the keys 1000 and 1001, but the parts that land can.
@@ -120,6 +123,45 @@ func TestRehearsalFindsAnIndexConflictAcrossAPartBound(t *testing.T) {
 			assert.ErrorContains(t, err, "a later part", sql)
 		} else {
 			assert.NoError(t, err, sql)
+		}
+	}
+}
+
+// The users 1000 and 1001 are in one compared range.
+func TestRehearsalFindsADependencyInAnotherTableOrAPartition(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE users (id int PRIMARY KEY);
+		CREATE TABLE comments (id int PRIMARY KEY, user_id int, parent_id int REFERENCES comments);
+		CREATE TABLE reviews (user_id int PRIMARY KEY REFERENCES users, reviewer_id int REFERENCES users);
+		CREATE TABLE badges (user_id int PRIMARY KEY, code int UNIQUE DEFERRABLE);
+		CREATE TABLE seats (id int PRIMARY KEY, code int) PARTITION BY RANGE (id);
+		CREATE TABLE first_seats PARTITION OF seats FOR VALUES FROM (0) TO (600); CREATE TABLE other_seats PARTITION OF seats DEFAULT;
+		ALTER TABLE other_seats ADD UNIQUE (code) DEFERRABLE;
+		CREATE INDEX ON comments (parent_id); CREATE INDEX ON reviews (reviewer_id);
+		INSERT INTO users SELECT generate_series(1, 1200);
+		INSERT INTO comments SELECT -id, id, CASE id WHEN 1001 THEN -1000 WHEN 5 THEN -6 END FROM users;
+		INSERT INTO reviews SELECT id, CASE id WHEN 1001 THEN 1000 WHEN 5 THEN 6 END FROM users;
+		INSERT INTO badges SELECT id, CASE id WHEN 1000 THEN 1999 ELSE 2 * id - 2 END FROM users;
+		INSERT INTO seats SELECT id, CASE id WHEN 1000 THEN 1999 WHEN 10 THEN 19 ELSE 2 * id - 2 END FROM users;
+		REVOKE SELECT ON badges FROM app; GRANT SELECT (user_id, code) ON badges TO app`)
+	const deleteComments = "users\nDELETE FROM comments USING users WHERE users.id = user_id"
+	const deleteUsers = "users\nDELETE FROM reviews USING users WHERE id = user_id AND id < %d; DELETE FROM users WHERE id < %[1]d"
+	for source, isRefused := range map[string]bool{
+		deleteComments:                         true,
+		deleteComments + " AND users.id < 900": false,
+		fmt.Sprintf(deleteUsers, 2000):         true,
+		fmt.Sprintf(deleteUsers, 900):          false,
+		"users\nUPDATE badges SET code = code + 1 FROM users WHERE id = user_id": true,
+		"users\nUPDATE badges SET code = code - 1 FROM users WHERE id = user_id": false,
+		"seats\nUPDATE seats SET code = code + 1":                                true,
+		"seats\nUPDATE seats SET code = code + 1 WHERE id < 900":                 false,
+	} {
+		err := rehearseSource(t, database, "-- pgland:batch "+source)
+		if isRefused {
+			assert.ErrorContains(t, err, "a later part", source)
+		} else {
+			assert.NoError(t, err, source)
 		}
 	}
 }

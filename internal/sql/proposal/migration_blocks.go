@@ -61,10 +61,16 @@ func (m *migrationParser) markBlocks() {
 }
 
 func (p *fileParser) describeDataStatement(statement *pg.Node, line int) schemastep.DataStatement {
-	described := schemastep.DataStatement{Line: line, TransactionNumber: p.migration.transactionNumber}
+	described := schemastep.DataStatement{
+		Line: line, TransactionNumber: p.migration.transactionNumber, Schemas: map[string][]string{}, SettingCount: len(p.migration.settings),
+		FollowsCode: slices.ContainsFunc(p.migration.Sections[len(p.migration.Sections)-1].BlockStatements, func(earlier schemastep.DataStatement) bool {
+			return earlier.CallsFunctions || earlier.IsOpaque
+		}),
+	}
 	addName := func(names *[]string, relation *pg.RangeVar) {
 		if relation != nil && !hasTemporaryName(relation) && !p.validator.isTemporaryRelation(relation) {
 			*names = append(*names, relation.Relname)
+			described.Schemas[relation.Relname] = append(described.Schemas[relation.Relname], relation.Schemaname)
 		}
 	}
 	writeCount := 0

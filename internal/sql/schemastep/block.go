@@ -39,6 +39,11 @@ type DataStatement struct {
 	TransactionNumber int
 	Tables            []string
 	WrittenTables     []string
+	// Schemas has the schema of each reference to one of Tables, which is empty if the reference has none.
+	Schemas map[string][]string
+	// SettingCount is the number of SET statements before it. FollowsCode is true if an earlier statement of its data change can have set search_path.
+	SettingCount int
+	FollowsCode  bool
 	// CallsFunctions is true if it calls a function that can read a table, and IsOpaque if it can write any.
 	CallsFunctions bool
 	IsOpaque       bool
@@ -56,6 +61,11 @@ type DataStatement struct {
 type Block struct {
 	// Start precedes the first schema statement, and current follows the last one so far.
 	Start, current []Object
+	// SearchPath is from the same time as current, and follows SettingCount SET statements.
+	SearchPath   []string
+	SettingCount int
+	// named has the objects of current that the names of the data statement in AddChange can denote.
+	named []Object
 	// Functions is from the same time as current. behaviorNames are in the steps of behaviorLine and later ones of its kind.
 	Functions []FunctionSource
 	// ImplicitUses is from the same time.
@@ -91,13 +101,37 @@ const (
 	fewerRulesCause  = "a refusal of the second would leave a table without a constraint or a trigger"
 )
 
-func (b *Block) isNewTable(name string) bool {
-	return slices.ContainsFunc(b.current, func(object Object) bool { return object.Kind == kindRelation && object.Table == name }) && !b.hasExisting(kindRelation, name, name)
+// listNamedObjects omits the objects of each table whose name statement uses only for tables of other schemas.
+func (b *Block) listNamedObjects(statement DataStatement) []Object {
+	schemasByTable := map[string][]string{}
+	for table, written := range statement.Schemas {
+		schemas := slices.Clone(written)
+		if index := slices.Index(schemas, ""); index >= 0 {
+			pathIndex := slices.IndexFunc(b.SearchPath, func(schema string) bool {
+				return slices.ContainsFunc(b.current, func(object Object) bool {
+					return object.Kind == kindRelation && object.Schema == schema && object.Table == table
+				})
+			})
+			if pathIndex < 0 || statement.FollowsCode || statement.SettingCount != b.SettingCount {
+				continue
+			}
+			schemas[index] = b.SearchPath[pathIndex]
+		}
+		schemasByTable[table] = schemas
+	}
+	return slices.DeleteFunc(slices.Clone(b.current), func(object Object) bool {
+		schemas := schemasByTable[object.Table]
+		return schemas != nil && !slices.Contains(schemas, object.Schema)
+	})
 }
 
-// hasExisting reports whether, in any schema, the name denotes an object from before the block.
+func (b *Block) isNewTable(name string) bool {
+	return slices.ContainsFunc(b.named, func(object Object) bool { return object.Kind == kindRelation && object.Table == name }) && !b.hasExisting(kindRelation, name, name)
+}
+
+// hasExisting reports whether the name can denote an object from before the block.
 func (b *Block) hasExisting(kind ObjectKind, table, name string) bool {
-	return slices.ContainsFunc(b.current, func(object Object) bool {
+	return slices.ContainsFunc(b.named, func(object Object) bool {
 		return object.Kind == kind && object.Table == table && object.Name == name && (Observation{BlockStart: b.Start}.isExisting(object) || kind == kindRelation && !object.isTable())
 	})
 }
@@ -129,6 +163,7 @@ func (b *Block) AddChange(statements []DataStatement) error {
 		if statement.recordsVersion() {
 			continue
 		}
+		b.named = b.listNamedObjects(statement)
 		writesExisting := statement.IsOpaque || slices.ContainsFunc(statement.WrittenTables, isExistingTable)
 		err := b.checkDataStatement(statement, writesExisting, earlierDataLine)
 		if err == nil && writesExisting && b.readsRows(statement) {
@@ -189,7 +224,7 @@ func (b *Block) readsRows(statement DataStatement) bool {
 		return true
 	}
 	harmlessColumns := statement.FilledColumns
-	for _, object := range b.current {
+	for _, object := range b.named {
 		if object.Kind == kindPrimaryKey && object.Table == statement.WrittenTables[0] {
 			key, _, _ := strings.Cut(strings.TrimPrefix(object.Definition, "PRIMARY KEY"), " INCLUDE ")
 			found, _ := ListIdentifiers(key) // After an error, no column is a key.

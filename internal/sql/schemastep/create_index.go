@@ -28,11 +28,10 @@ func (p *planner) planCreateIndex(statement *pg.IndexStmt) error {
 	var builds []Build
 	var commit Transaction
 	for _, leaf := range p.listLeaves(object) {
-		err := p.checkUniqueBuild(leaf, nil)
+		build, err := p.newKeyBuild(statement, leaf, nil)
 		if err != nil {
 			return err
 		}
-		build := p.newIndexBuild(statement, leaf)
 		builds = append(builds, build)
 		commit.Statements = append(commit.Statements, fmt.Sprintf("ALTER INDEX %s RENAME TO %s", formatIndexName(leaf, build.Name), syntax.QuoteIdentifier(leaf.Name)))
 	}

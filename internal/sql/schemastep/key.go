@@ -13,14 +13,14 @@ func (p *planner) planKey(constraint *pg.Constraint, object Object) error {
 	for _, leaf := range p.listLeaves(object) {
 		index := after[objectKey{kindIndex, leaf.Schema, leaf.Table, leaf.Name}]
 		definition, err := parseStatement(index.Definition)
-		if err == nil {
-			err = p.checkUniqueBuild(index, constraint)
-		}
 		if err != nil {
 			return err
 		}
 		definition.GetIndexStmt().TableSpace = constraint.Indexspace
-		build := p.newIndexBuild(definition.GetIndexStmt(), leaf)
+		build, err := p.newKeyBuild(definition.GetIndexStmt(), index, constraint)
+		if err != nil {
+			return err
+		}
 		builds = append(builds, build)
 		commit.Statements = append(commit.Statements, p.newConstraintTransaction(leaf.toRelation(), &pg.Constraint{
 			Contype: constraint.Contype, Conname: leaf.Name, Indexname: build.Name, Deferrable: constraint.Deferrable, Initdeferred: constraint.Initdeferred,

@@ -71,6 +71,8 @@ type Transaction struct {
 	// ReferencedTables are locked after Table, in ReferenceLockMode.
 	ReferencedTables  []string `json:"referenced_tables,omitempty"`
 	ReferenceLockMode LockMode `json:"reference_lock_mode,omitempty"`
+	// ExclusiveTables are those of [Transaction.ListTables] that the rehearsal has locked in ACCESS EXCLUSIVE mode.
+	ExclusiveTables []string `json:"exclusive_tables,omitempty"`
 }
 
 // BuildKind says how a [Build] is found in the catalog.
@@ -100,6 +102,8 @@ type Build struct {
 	Scan string `json:"scan"`
 	// IndexExpressions has the SQL of an index's expressions and of its predicate.
 	IndexExpressions []string `json:"index_expressions,omitempty"`
+	// Implication is known only during the rehearsal, and can be nil.
+	Implication *Implication `json:"-"`
 }
 
 // Violation is the negation of a check constraint.

@@ -10,12 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/client"
 	"github.com/pgland/pgland/internal/base/clock"
-	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/model"
 )
 
@@ -205,15 +203,9 @@ func (r *caseRun) cancelProposal(ctx context.Context, id string, current disturb
 	return err
 }
 
-// replaceConstraint commits the open transaction with ownConstraintSQL. It repeats that after the deadlock
-// of TestReaderThatLocksItsTableWinsTheDeadlockWithAStep, which is an open bug.
+// replaceConstraint commits the open transaction with ownConstraintSQL.
 func (r *caseRun) replaceConstraint(ctx context.Context) error {
-	err := errors.Join(r.subject.execute(ctx, ownConstraintSQL), r.subject.execute(ctx, "COMMIT"))
-	if sqlstate.GetCode(err) != pgerrcode.DeadlockDetected {
-		return err
-	}
-	r.logf("the operator has lost a deadlock")
-	return r.subject.execute(ctx, ownConstraintSQL)
+	return errors.Join(r.subject.execute(ctx, ownConstraintSQL), r.subject.execute(ctx, "COMMIT"))
 }
 
 func (r *caseRun) waitForSQL(ctx context.Context, sql string) error {

@@ -240,6 +240,7 @@ BEGIN
   PERFORM pgland_shadow.reject_mirror_ddl() WHERE TG_EVENT = 'ddl_command_end';
   objects := CASE WHEN TG_EVENT = 'sql_drop' THEN pgland.list_dropped_objects() ELSE pgland.list_altered_objects() END;
   PERFORM pgland.record_schema_change(objects);
+  PERFORM pgland.end_affected_scans(TG_TAG) WHERE TG_EVENT = 'ddl_command_end';
   PERFORM pgland.expire_table_declarations(objects);
   PERFORM pgland.record_policy_table_names()
   WHERE TG_EVENT = 'ddl_command_end' AND (starts_with(TG_TAG, 'ALTER') OR TG_TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE SCHEMA'));

@@ -60,6 +60,53 @@ BEGIN
             (date_part('epoch', clock_timestamp()) - current_setting('pgland.fence_started_at')::float8) * 1000);
 END $$;
 
+-- Counts other transactions' schema changes that can affect one of tables.
+CREATE OR REPLACE FUNCTION pgland.count_other_changes(secret text, tables oid[]) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  PERFORM pgland.require_schema_secret(secret);
+  RETURN (SELECT coalesce(sum(change_count), 0) FROM pgland.object_changes
+          WHERE cardinality(tables) > 0 AND object_oid = ANY (tables || 0::oid)
+            AND CASE WHEN pg_current_xact_id_if_assigned() IS NULL THEN true ELSE NOT pgland.is_own_version(xmin) END);
+END $$;
+
+-- Follows the statements of a fence, which have waited for their locks without holding any.
+CREATE OR REPLACE FUNCTION pgland.require_other_change_count(secret text, tables oid[], expected_count bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pgland.count_other_changes(secret, tables) <> expected_count THEN
+    RAISE 'another session has changed the schema while the step waited for its locks' USING ERRCODE = 'serialization_failure';
+  END IF;
+END $$;
+
+-- Makes the index target unique without a scan. The rehearsal has proven that the unique index source, with source_definition,
+-- rejects every row that target would. A concurrent build of a unique index would fail upserts: see unique_builds.go.
+CREATE OR REPLACE FUNCTION pgland.make_index_unique(target regclass, source regclass, source_definition text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  table_oid regclass := (SELECT indrelid FROM pg_index WHERE indexrelid = target);
+BEGIN
+  -- The application's code cannot be this statement.
+  IF (starts_with(current_setting('backtrace_functions'), 'pgland_schema_') AND starts_with(current_query(), 'SELECT pgland.make_index_unique(')
+      AND (SELECT pgland.is_step_marker(relname) AND pg_has_role(coalesce(nullif(current_setting('role'), 'none'), session_user), relowner, 'USAGE')
+           FROM pg_class WHERE oid = target)) IS NOT TRUE
+  THEN
+    RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE', table_oid);
+  UPDATE pg_index SET indisunique = true WHERE indexrelid = target AND indisvalid AND pgland.is_enforced_index(source, table_oid, source_definition);
+  IF NOT FOUND THEN
+    RAISE 'the index % or % was changed during the step', source, target USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+  PERFORM pgland.invalidate_table(table_oid, -103);
+END $$;
+
+-- True if source is a valid and immediate unique index of target_table, and has definition.
+CREATE OR REPLACE FUNCTION pgland.is_enforced_index(source regclass, target_table regclass, definition text) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (
+  SELECT FROM pg_index WHERE indexrelid = source AND indrelid = target_table AND indisunique AND indimmediate AND indisvalid AND pg_get_indexdef(indexrelid) = definition);
+
 -- Makes a rollback of this transaction restore each sequence in positions, whose keys are names and whose values are results
 -- of pg_sequence_last_value. It skips one that has another position: customers use that one, and would wait for its lock.
 CREATE OR REPLACE FUNCTION pgland.isolate_sequences(positions jsonb) RETURNS void

@@ -1,0 +1,13 @@
+# A series passed its rehearsal although another table's constraint would stop it
+
+**Found by** reading the code. A test then showed four cases: a foreign key within another table, one from it to another row of the batch table, a unique key of a table that the role reads by column, and an index of one partition.
+
+**Cause.** The captured writes were examined only for the batch table's own constraints, and the search by index only for indexes of a readable root table.
+
+**Fix.** The writes of every table whose rows have the key are examined. The search includes the indexes of single partitions, with their bounds as a predicate.
+
+**Failed attempts.** None.
+
+**Cost.** The rehearsal keeps the values of such foreign keys in memory, except those that join equal keys. That was not measured. With a key of text, any such dependency between two keys is refused.
+
+**Test.** `TestRehearsalFindsADependencyInAnotherTableOrAPartition` in internal/engine/series.
