@@ -1,15 +1,16 @@
-# A reader that locks its table loses a deadlock with a step (open)
+# A reader lost a deadlock with a migration's step
 
-Found by the generated migrations.
+**Found by** the generated migrations, and by reading the code (the second case).
 
-**Symptom.** An operator's transaction had read a table, and its `ALTER TABLE` failed at once with 40P01 while a cleanup waited for that table.
+**Symptom.** A transaction that had read a table got `40P01` when it locked or altered that table while a step waited for it. So did a plain `UPDATE`, if the step was a `CREATE TRIGGER` and an `ADD COLUMN` of that table.
 
-**Cause.** A step holds `SHARE UPDATE EXCLUSIVE` while it waits for its stronger lock. PostgreSQL reports that cycle to the second waiter without any timeout. Plain writes are not affected, because their lock does not conflict with that one.
+**Cause.** PostgreSQL fails a lock request at once if it conflicts with a lock of a session that already waits for the requester. The step held `SHARE UPDATE EXCLUSIVE` from its verification, or `SHARE ROW EXCLUSIVE` from its first statement.
 
-**Fix.** None.
+**Fix.** The step verifies its tables in a savepoint, and releases those locks. After its statements it fails the attempt if another transaction has since recorded a schema change of those tables.
+The rehearsal records which tables a step locks exclusively, and a fence with several statements takes that lock first.
 
-**Failed attempts.** None was built. The weaker lock cancels an autovacuum and keeps the verified objects unchanged outside the fence. Releasing it moves that verification into the 50 ms.
+**Failed attempts.** None was built. `NOWAIT` would starve on a busy table.
 
-**Cost.** None.
+**Cost.** Five more statements before each fence and one inside it, which were not measured. A transaction that names a partition directly can still meet such an upgrade of its lock.
 
-**Tests.** `TestReaderThatLocksItsTableWinsTheDeadlockWithAStep` in internal/engine/migration, as an expected failure.
+**Tests.** `TestReaderWinsTheDeadlockWithAStep` and `TestStepIsRefusedForAChangeWhileItWaits` in internal/engine/migration.
