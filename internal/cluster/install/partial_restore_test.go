@@ -1,8 +1,10 @@
 package install_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -84,16 +86,35 @@ func TestSchemaChangesWorkAfterARestoreWithoutPrivileges(t *testing.T) {
 	assert.Equal(t, "42501", sqlstate.GetCode(err), err)
 }
 
-// This is expected to fail: CREATE TABLE has already given the copy pgland's triggers.
 func TestTableIsCopiedWithAllOfItsTriggers(t *testing.T) {
 	t.Parallel()
-	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`)
-	_, err := pgtest.Connect(t, database.AppURL).Exec(t.Context(), `DO $$ BEGIN
-		CREATE TABLE copied (LIKE accounts INCLUDING ALL);
-		EXECUTE (SELECT string_agg(replace(pg_get_triggerdef(oid), 'public.accounts', 'copied'), ';') FROM pg_trigger WHERE tgrelid = 'accounts'::regclass);
-		END $$`)
-	require.Equal(t, "42710", sqlstate.GetCode(err), err)
-	t.Skip("expected failure: the copy of pgland's trigger fails, because the new table has it")
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE log (id int); CREATE TABLE events (id int) PARTITION BY RANGE (id);
+		CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER keep_row BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row()`)
+	customer := pgtest.Connect(t, database.AppURL)
+	const listSQL = `SELECT ARRAY(SELECT replace(pg_get_triggerdef(oid), ' ON public.%s ', ' ON "Copied on" ') FROM pg_trigger WHERE tgrelid = '%[1]s'::regclass ORDER BY tgname)`
+	const namesSQL = `SELECT string_agg(tgname, ' ' ORDER BY tgname) FROM pg_trigger WHERE tgrelid = '%s'::regclass`
+	for table, clause := range map[string]string{"accounts": "", "log": "", "events": " PARTITION BY RANGE (id)"} {
+		statements := pgtest.QueryValue[[]string](t, customer, fmt.Sprintf(listSQL, table))
+		script := strings.Join(statements, ";")
+		for _, messages := range [][]string{statements, {script}, {`DO $$ BEGIN EXECUTE (` + strings.Replace(fmt.Sprintf(listSQL, table), "ARRAY(", "array_to_string(ARRAY(", 1) + `, ';')); END $$`}} {
+			pgtest.Execute(t, customer, `CREATE TABLE "Copied on" (LIKE `+table+` INCLUDING ALL)`+clause)
+			for _, message := range messages {
+				pgtest.Execute(t, customer, message)
+				assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL), message)
+			}
+			assert.Equal(t, pgtest.QueryValue[string](t, customer, fmt.Sprintf(namesSQL, table)), pgtest.QueryValue[string](t, customer, fmt.Sprintf(namesSQL, `"Copied on"`)))
+			if clause == "" {
+				requireGateOnlyAtCommit(t, customer, database.Connect(t), `INSERT INTO "Copied on" VALUES (1)`)
+			}
+			pgtest.Execute(t, customer, `DROP TABLE "Copied on"`)
+		}
+	}
+	// Text that is no command leaves its table enrolled, and a duplicate of the application's trigger still fails.
+	pgtest.Execute(t, customer, `CREATE TRIGGER keep_row BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION keep_row(); -- CREATE TRIGGER pgland_write AFTER INSERT ON accounts EXECUTE FUNCTION pgland.capture_row()`)
+	assert.Zero(t, pgtest.QueryValue[int](t, customer, countUnenrolledSQL))
+	_, err := customer.Exec(t.Context(), `CREATE TRIGGER keep_row BEFORE INSERT ON log FOR EACH ROW EXECUTE FUNCTION keep_row()`)
+	assert.Equal(t, "42710", sqlstate.GetCode(err), err)
 }
 
 // This is expected to fail: a full dump lists a table's publications in the table's schema.
@@ -120,15 +141,16 @@ func TestRoleThatCannotReadEveryRowDumpsWithoutExcludingPgland(t *testing.T) {
 	t.Skip("expected failure: the dump of rows fails on pgland's tables")
 }
 
-// This is expected to fail: until `pgland init`, the user cannot call the functions that unpublish the table.
 func TestTableBecomesUnloggedAfterARestoreWithoutPrivileges(t *testing.T) {
 	t.Parallel()
-	dumpPath := createDump(t, installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY)`))
+	dumpPath := createDump(t, installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE log (id int);
+		CREATE SCHEMA "Tenant"; CREATE TABLE "Tenant".accounts (id int PRIMARY KEY); CREATE TABLE "Tenant".log (id int)`))
 	restored := pgtest.NewDatabase(t)
 	runProgram(t, restored, "pg_restore", "--exit-on-error", "--no-privileges", dumpPath)
-	_, err := pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password)).Exec(t.Context(), `ALTER TABLE accounts SET UNLOGGED`)
-	require.ErrorContains(t, err, "part of a publication")
-	t.Skip("expected failure: the table is still in pgland's publication")
+	pgtest.Execute(t, pgtest.Connect(t, restored.GetRoleURL(installtest.AppRole, installtest.Password)),
+		`SET search_path = "Tenant", public; ALTER TABLE accounts SET UNLOGGED; ALTER TABLE public.log SET UNLOGGED`)
+	assert.Equal(t, `"Tenant".accounts public.log`, pgtest.QueryValue[string](t, restored.Connect(t),
+		`SELECT string_agg(table_name, ' ' ORDER BY table_name COLLATE "C") FROM pgland.enrolment WHERE coverage = 'none'`))
 }
 
 func TestUninstallRemovesARestoreWithoutPglandTables(t *testing.T) {

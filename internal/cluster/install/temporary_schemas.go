@@ -16,11 +16,17 @@ import (
 
 // createTemporarySchemasSQL omits the slots of other sessions, which could create their schemas at the same time. It
 // revokes the default privileges that CREATE SCHEMA applies. The role with the OID 10 owns every temporary schema.
+//
+// A session that connects meanwhile does not see its schemas, and would get a unique violation after the commit. So the block finally
+// delays logins, which read pg_db_role_setting, and drops the schemas of each slot that is now in use. A session that has
+// read that catalog is either in its first transaction, whose lock has the slot's number, or listed in the statistics.
 const createTemporarySchemasSQL = `DO $$
 DECLARE
   max_slot_count constant integer := 1000;
   schema_name text;
   grantee_name text;
+  created_names text[] := '{}';
+  used_slots text[];
 BEGIN
   PERFORM set_config('allow_system_table_mods', 'on', true), set_config('event_triggers', 'off', true), set_config('lock_timeout', '10ms', true);
   FOR schema_name IN
@@ -30,11 +36,23 @@ BEGIN
       AND slot NOT IN (SELECT id FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) <> pg_backend_pid())
   LOOP
     EXECUTE format('CREATE SCHEMA %I AUTHORIZATION %s', schema_name, 10::regrole);
+    created_names := created_names || schema_name;
     FOR grantee_name IN
       SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') FROM pg_namespace, aclexplode(nspacl) WHERE nspname = schema_name::name AND grantee <> nspowner
     LOOP
       EXECUTE format('REVOKE ALL ON SCHEMA %I FROM %s', schema_name, grantee_name);
     END LOOP;
+  END LOOP;
+  IF created_names = '{}' THEN
+    RETURN;
+  END IF;
+  PERFORM set_config('synchronous_commit', 'off', true);
+  LOCK TABLE pg_db_role_setting IN ACCESS EXCLUSIVE MODE;
+  used_slots := ARRAY(SELECT split_part(virtualxid, '/', 1) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND pid <> pg_backend_pid());
+  PERFORM pg_stat_clear_snapshot();
+  used_slots := used_slots || ARRAY(SELECT id::text FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) <> pg_backend_pid());
+  FOR schema_name IN SELECT prefix || slot FROM unnest(used_slots) slot, unnest('{pg_temp_, pg_toast_temp_}'::text[]) prefix INTERSECT SELECT unnest(created_names) LOOP
+    EXECUTE format('DROP SCHEMA %I', schema_name);
   END LOOP;
 END $$`
 
@@ -42,7 +60,7 @@ END $$`
 func createTemporarySchemas(ctx context.Context, connection *pgx.Conn) error {
 	_, err := connection.Exec(ctx, createTemporarySchemasSQL)
 	switch sqlstate.GetCode(err) {
-	case pgerrcode.UniqueViolation, pgerrcode.DuplicateSchema, pgerrcode.LockNotAvailable:
+	case pgerrcode.UniqueViolation, pgerrcode.DuplicateSchema, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected:
 		return nil
 	}
 	if err != nil {

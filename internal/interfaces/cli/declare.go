@@ -65,7 +65,7 @@ func printDeclarations(command *cobra.Command, connection *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	return printResult(command, declarations, func(output io.Writer) {
+	return printResult(command, map[string][]declaration.Declaration{"declarations": declarations}, func(output io.Writer) {
 		if len(declarations) == 0 {
 			fmt.Fprintln(output, "There are no declarations.")
 			return

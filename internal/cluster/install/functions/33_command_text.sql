@@ -5,6 +5,7 @@
 -- before it ends, and UPDATE on a published table fails from then on. Such a table must
 -- leave the publication first, but ddl_command_start is told nothing about the command.
 -- So must a table that a dump adds to pgland's publication, after its triggers have enrolled it.
+-- A table on which a command creates a copy of one of pgland's triggers must first lose those that it has.
 --
 -- These functions, except list_function_commands, run with the privileges of the command's user.
 
@@ -12,7 +13,7 @@
 -- identifiers keep their quotes, and comments are omitted. Every server encoding is a superset of ASCII.
 --
 -- start can lie in data, where each scan must be short. So the result is empty unless it begins
--- with ALTER TABLE, ALTER PUBLICATION or DROP INDEX, and it ends where those words recur, which they do in no command.
+-- with ALTER TABLE, ALTER PUBLICATION, DROP INDEX or CREATE TRIGGER, and it ends where those words recur, which they do in no command.
 CREATE OR REPLACE FUNCTION pgland.list_tokens(source bytea, start integer) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -66,7 +67,7 @@ BEGIN
     token := convert_from(substr(source, token_index, index - token_index), getdatabaseencoding());
     token := CASE WHEN delimiter IN ('''', '"') THEN token ELSE lower(token COLLATE "C") END;
     tokens := array_append(tokens, token);
-    IF cardinality(tokens) <= 2 AND tokens NOT IN ('{alter}', '{alter, table}', '{alter, publication}', '{drop}', '{drop, index}') THEN
+    IF cardinality(tokens) <= 2 AND tokens NOT IN ('{alter}', '{alter, table}', '{alter, publication}', '{drop}', '{drop, index}', '{create}', '{create, trigger}') THEN
       RETURN '{}';
     END IF;
     EXIT WHEN cardinality(tokens) > 2 AND token = tokens[2] AND tokens[cardinality(tokens) - 1] = tokens[1];
@@ -100,7 +101,9 @@ DECLARE
   lowercase_source text := lower(source COLLATE "C");
   source_bytes bytea;
 BEGIN
-  IF lowercase_source LIKE ANY ('{%unlogged%, %expression%, %concurrently%, %publication pgland_key%}') IS NOT TRUE THEN
+  IF lowercase_source LIKE ANY (CASE keyword WHEN 'create' THEN '{%trigger pgland_%}'::text[]
+    ELSE '{%unlogged%, %expression%, %concurrently%, %publication pgland_key%}' END) IS NOT TRUE
+  THEN
     RETURN '[]';
   END IF;
   source_bytes := convert_to(source, getdatabaseencoding());
@@ -109,8 +112,9 @@ BEGIN
       SELECT pgland.list_tokens(source_bytes, (sum(octet_length(part) + length(keyword)) OVER (ORDER BY position))::integer - length(keyword)) AS tokens
       FROM string_to_table(lowercase_source, keyword) WITH ORDINALITY parts (part, position))
     SELECT coalesce(jsonb_agg(jsonb_build_object('kind', kind, 'name', pgland.parse_relation_name(tokens[name_index:name_index + 30]))), '[]')
-    FROM commands, (VALUES ('table', 'alter table % set unlogged%', 3), ('tree', 'alter table % set expression %', 3),
-                           ('index', 'drop index concurrently %', 4), ('table', 'alter publication pgland_key% add table only %', 6)) kinds (kind, pattern, name_index)
+    FROM commands, LATERAL (VALUES ('table', 'alter table % set unlogged%', 3), ('tree', 'alter table % set expression %', 3),
+      ('index', 'drop index concurrently %', 4), ('table', 'alter publication pgland_key% add table only %', 6),
+      ('table', 'create trigger pgland_% on % pgland . capture_row %', array_position(tokens, 'on') + 1)) kinds (kind, pattern, name_index)
     WHERE array_to_string(tokens, ' ') LIKE pattern);
 END $$;
 
@@ -155,6 +159,39 @@ RETURN ARRAY(
     ELSE ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = target AND indisreplident) END) oid
   WHERE has_table_privilege(oid, 'TRIGGER WITH GRANT OPTION'));
 
+-- True in a script of pg_dump, which creates pgland's triggers itself. It turns off check_function_bodies and row_security. With --enable-row-security,
+-- it sets the second to on, as a migration can, and also sets xmloption. A schema step never restores a dump.
+CREATE OR REPLACE FUNCTION pgland.is_restoring_dump() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('check_function_bodies')::boolean OR starts_with(current_setting('backtrace_functions'), 'pgland_schema_') THEN
+    RETURN false; -- The query of pg_settings would keep its lock until the commit.
+  END IF;
+  RETURN NOT current_setting('row_security')::boolean OR (SELECT bool_and(source = 'session') FROM pg_settings WHERE name IN ('row_security', 'xmloption'));
+END $$;
+
+-- Does the work of find_command_tables, in handle_ddl_event, for a user who cannot call pgland's functions.
+-- caller has the name of that user, and then the schemas of its search path.
+CREATE OR REPLACE FUNCTION pgland.resolve_command_tables(command_tag text, context text, caller name[]) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command record;
+  target regclass;
+  tables oid[] := '{}';
+BEGIN
+  FOR command IN SELECT * FROM pgland.list_current_commands(command_tag, context) LOOP
+    BEGIN
+      target := CASE WHEN cardinality(parse_ident(command.name)) > 1 THEN to_regclass(command.name) ELSE (
+        SELECT relation FROM unnest(caller[2:]) WITH ORDINALITY path (schema_name, position), to_regclass(format('%I.%s', schema_name, command.name)) relation
+        WHERE relation IS NOT NULL ORDER BY position LIMIT 1) END;
+      tables := tables || ARRAY(
+        SELECT oid FROM unnest(pgland.list_command_tables(command.kind, target)) oid WHERE has_table_privilege(caller[1], oid, 'TRIGGER WITH GRANT OPTION'));
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR feature_not_supported OR invalid_parameter_value THEN
+      NULL; -- The command fails in the same way, if it runs.
+    END;
+  END LOOP;
+  RETURN tables;
+END $$;
+
 -- Sets pgland.command_tables for handle_ddl_event, whose trigger has a later name. There
 -- is no SET clause and no SECURITY DEFINER, because both would change what a name means.
 CREATE OR REPLACE FUNCTION pgland.find_command_tables() RETURNS event_trigger LANGUAGE plpgsql AS $$
@@ -163,9 +200,17 @@ DECLARE
   command pg_catalog.record;
   tables pg_catalog.oid[] := '{}';
 BEGIN
-  -- After a restore without privileges, the user cannot call the functions below until `pgland init` has run.
-  IF pg_catalog.current_setting('pgland.is_enrolling', true) OPERATOR(pg_catalog.=) 'on' OR NOT pg_catalog.has_schema_privilege('pgland', 'USAGE') THEN
+  IF pg_catalog.current_setting('pgland.is_enrolling', true) OPERATOR(pg_catalog.=) 'on' THEN
     RETURN;
+  ELSIF NOT pg_catalog.has_schema_privilege('pgland', 'USAGE') THEN
+    -- After a restore without privileges, the user cannot call the functions below until `pgland init` has run.
+    EXECUTE pg_catalog.format('SET LOCAL pgland.command_tables = %L', pg_catalog.concat('caller ', pg_catalog.array_prepend(current_user, pg_catalog.current_schemas(true))));
+    RETURN;
+  ELSIF TG_TAG OPERATOR(pg_catalog.=) 'CREATE TRIGGER' THEN
+    IF pgland.is_restoring_dump() THEN
+      SET LOCAL pgland.command_tables = '{}';
+      RETURN;
+    END IF;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
   FOR command IN SELECT * FROM pgland.list_current_commands(TG_TAG, context) LOOP
@@ -178,6 +223,6 @@ BEGIN
   EXECUTE pg_catalog.format('SET LOCAL pgland.command_tables = %L', tables);
 END $$;
 
-CREATE EVENT TRIGGER pgland_ddl_names ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX')
+CREATE EVENT TRIGGER pgland_ddl_names ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX', 'CREATE TRIGGER')
 EXECUTE FUNCTION pgland.find_command_tables();
 ALTER EVENT TRIGGER pgland_ddl_names ENABLE ALWAYS;

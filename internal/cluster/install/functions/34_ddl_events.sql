@@ -79,10 +79,7 @@ END $$;
 -- it waits for nobody.
 CREATE OR REPLACE FUNCTION pgland.enrol_locked_tables(candidates oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  -- pg_dump's scripts set both, and create pgland's triggers themselves. With --enable-row-security, they set the second to on,
-  -- as a migration can. They also set xmloption. A schema step never restores a dump.
-  is_restoring boolean := CASE WHEN current_setting('check_function_bodies')::boolean OR starts_with(current_setting('backtrace_functions'), 'pgland_schema_') THEN false
-    ELSE NOT current_setting('row_security')::boolean OR (SELECT bool_and(source = 'session') FROM pg_settings WHERE name IN ('row_security', 'xmloption')) END;
+  is_restoring boolean := pgland.is_restoring_dump();
   locked record;
 BEGIN
   FOR locked IN
@@ -122,6 +119,22 @@ BEGIN
   ELSIF publication_name IS NOT NULL THEN
     PERFORM pgland.set_publication(target, NULL);
   END IF;
+END $$;
+
+-- Precedes a CREATE TRIGGER that copies one of pgland's triggers to target. The end of the command creates them again.
+CREATE OR REPLACE FUNCTION pgland.drop_triggers_before_copy(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+  trigger_name name;
+BEGIN
+  IF pgland.is_restoring_dump() OR pgland.has_outdated_catalog(target) THEN
+    RETURN;
+  END IF;
+  FOR trigger_name IN
+    SELECT tgname FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pgland.capture_row'::regproc AND tgname = ANY (pgland.list_expected_triggers('keyless'))
+  LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', trigger_name, target);
+  END LOOP;
 END $$;
 
 -- DROP INDEX CONCURRENTLY fails if its transaction has written before it starts. Queueing a deferred event is no
@@ -179,7 +192,12 @@ BEGIN
     RETURN;
   ELSIF TG_TAG = 'REINDEX' AND current_setting('transaction_read_only')::boolean AND NOT pgland.is_runner() THEN
     RETURN; -- Nothing can be recorded. It changes no result, and a swap verifies its indexes itself.
-  ELSIF TG_TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX') AND NOT is_enrolling AND NOT pgland.is_runner() THEN
+  ELSIF TG_TAG IN ('ALTER TABLE', 'ALTER PUBLICATION', 'DROP INDEX', 'CREATE TRIGGER') AND NOT is_enrolling AND NOT pgland.is_runner() THEN
+    IF starts_with(current_setting('pgland.command_tables', true), 'caller ') THEN
+      GET DIAGNOSTICS context = PG_CONTEXT;
+      PERFORM set_config('pgland.command_tables', CASE WHEN TG_EVENT <> 'ddl_command_start' OR TG_TAG = 'CREATE TRIGGER' THEN '{}'
+        ELSE pgland.resolve_command_tables(TG_TAG, context, substr(current_setting('pgland.command_tables'), 8)::name[])::text END, true);
+    END IF;
     command_tables := coalesce(nullif(current_setting('pgland.command_tables', true), ''), '{}');
   END IF;
   IF TG_EVENT = 'ddl_command_start' THEN
@@ -209,6 +227,8 @@ BEGIN
       PERFORM pgland_shadow.release_unused_types();
     ELSIF TG_TAG = 'DROP INDEX' AND command_tables <> '{}' THEN
       DELETE FROM pgland.index_drop_tickets WHERE false;
+    ELSIF TG_TAG = 'CREATE TRIGGER' THEN
+      PERFORM pgland.drop_triggers_before_copy(unnest(command_tables));
     ELSIF command_tables <> '{}' THEN
       PERFORM pgland.unpublish_table(unnest(command_tables));
     END IF;
