@@ -103,3 +103,17 @@ func TestLaterStatementDoesNotRepeatTheTriggerUpdatesOfAnEarlierOne(t *testing.T
 	f.requireLanded(current)
 	assert.Equal(t, "98", f.queryText(`SELECT balance FROM wallets WHERE id = 5`))
 }
+
+func TestTriggerUpdateThatReadsANestedCounterIsDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: billingSQL + `CREATE TABLE totals (id int PRIMARY KEY, update_count int); INSERT INTO totals SELECT id, 0 FROM wallets;` +
+		formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = balance - (SELECT update_count FROM totals WHERE id = NEW.wallet_id) WHERE id = NEW.wallet_id;`) +
+		formatRowTrigger("count_update", "AFTER UPDATE ON wallets", `UPDATE totals SET update_count = update_count + 1 WHERE id = NEW.id;`)})
+	f.requireRestrictions(map[string]string{`UPDATE bills SET is_paid = true`: "can depend on the order"})
+}
+
+func TestInlinedFunctionDoesNotReadAWithQuery(t *testing.T) {
+	f := startScenario(t, scenario{schema: billingSQL +
+		`CREATE FUNCTION count_bills(wallet int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM bills WHERE wallet_id = wallet';`})
+	const changeSQL = `WITH %s AS (DELETE FROM bills RETURNING *) INSERT INTO postings (wallet_id, amount) SELECT wallet_id, count_bills(wallet_id) FROM %[1]s`
+	f.requireRestrictions(map[string]string{fmt.Sprintf(changeSQL, "bills"): "the name of one of its WITH queries", fmt.Sprintf(changeSQL, "deleted"): ""})
+}

@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -89,6 +90,10 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 	if err != nil {
 		return nil, err
 	}
+	err = p.checkInlinedNames(ctx, analysis)
+	if err != nil {
+		return nil, err
+	}
 	analyzed := &analyzedSQL{boundSQL: analysis.SQL}
 	p.boundOIDs = addDistinct(p.boundOIDs, analysis.InlinedFunctionOIDs...)
 	p.inlinedFunctionOIDs = append(p.inlinedFunctionOIDs, analysis.InlinedFunctionOIDs...)
@@ -118,6 +123,29 @@ func (p *planner) analyze(ctx context.Context, sql string, isCheck bool) (*analy
 		err = p.inspectEvaluation(analyzed, analysis, texts)
 	}
 	return analyzed, err
+}
+
+// checkInlinedNames rejects an inlined function that names a table which the intermediate table of a WITH query hides.
+func (p *planner) checkInlinedNames(ctx context.Context, analysis *relational.Analysis) error {
+	var hidingNames []string
+	for _, relation := range analysis.Relations {
+		local := p.locals[relation.OID]
+		if local != nil && local.isIntermediate && !strings.HasPrefix(local.Name, "pgland_") {
+			hidingNames = append(hidingNames, local.Name)
+		}
+	}
+	for index := 0; len(hidingNames) > 0 && index < len(analysis.InlinedFunctionOIDs); index++ {
+		names, err := p.routines.ListReadTableNames(ctx, analysis.InlinedFunctionOIDs[index])
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if slices.Contains(hidingNames, name) {
+				return unsupported.New("Rename that WITH query.", "it calls a function that reads %s, which is also the name of one of its WITH queries", name)
+			}
+		}
+	}
+	return nil
 }
 
 // place chooses the units that evaluate analyzed, and gives them what it reads. The

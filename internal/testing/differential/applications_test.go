@@ -13,17 +13,26 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-var applicationSeedCount = flag.Uint64("differential.applications", 2, "the number of seeds of TestApplicationSchemasEqualPlainSQL")
+var applicationSeedCount = flag.Uint64("differential.applications", 2, "the number of seeds of TestApplicationSchemasEqualPlainSQL and TestOrderedWritesEqualPlainSQL")
 
 // beforeSwapPoint follows the last repair of a fence.
 const beforeSwapPoint = "shadow_before_swap"
 
 func TestApplicationSchemasEqualPlainSQL(t *testing.T) {
 	t.Parallel()
+	runStagedScenarios(t, grammartest.GenerateApplicationScenario)
+}
+
+func TestOrderedWritesEqualPlainSQL(t *testing.T) {
+	t.Parallel()
+	runStagedScenarios(t, grammartest.GenerateWriteOrderScenario)
+}
+
+func runStagedScenarios(t *testing.T, generateScenario func(seed uint64) grammartest.Scenario) {
 	run := newTestRun(t, 0, []model.Strategy{model.StrategyShadow})
 	worker := startRunner(t)
 	for seed := *firstSeed; seed < *firstSeed+*applicationSeedCount; seed++ {
-		result := worker.runScenario(grammartest.GenerateApplicationScenario(seed), model.StrategyShadow)
+		result := worker.runScenario(generateScenario(seed), model.StrategyShadow)
 		run.countHistory(result)
 		if result.difference != nil {
 			t.Errorf("seed %d: %s\n%s", seed, result.difference.kind, result.formatReproduction())
