@@ -17,7 +17,12 @@ It skips that insert if the table has another OID and the function's owner is no
 ## Still open
 
 A restored table that gets its original OID by chance still rejects writes until `uninstall --force`.
-`pg_dump --table` includes the log trigger without its function, so its restore reports an error. No fix was attempted.
+
+## A dump of one table
+
+`pg_dump --table` included the log trigger without its function. A job's triggers are now omitted from every dump, so the fix above matters only for older dumps.
+`pg_dump` skips a trigger that is internal or has a parent. An internal one fails the owner's `DISABLE TRIGGER ALL`, and detaching a partition drops one with a parent.
+So the triggers are internal on a partition, and their own parents on any other table. The cost is that `DISABLE TRIGGER ALL` on a staged partition needs a superuser.
 
 ## Cost
 
@@ -25,4 +30,4 @@ None for a write that is logged.
 
 ## Test
 
-`TestOwnerCanWriteAfterRestoringADumpOfAStagedJob` and the expected failure `TestTableDumpOfAStagedJobOmitsItsTrigger` in internal/engine/shadow.
+`TestOwnerCanWriteAfterRestoringADumpOfAStagedJob` and `TestTableDumpOfAStagedJobOmitsItsTrigger` in internal/engine/shadow.

@@ -21,3 +21,17 @@ So a modification time can still precede the row's `created_at`, and a compariso
 **Cost.** Such a change lands in place or is refused, if customers write those rows during staging. A copied deadline that passes during staging has the same effect. Each batch has one more query for each guard. Not measured.
 
 **Tests.** `TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow` in internal/engine/shadow.
+
+## Domains, JSON and joins
+
+Found by reading the code. The refusal of an ordinary audit row was found by an independent model tester.
+
+**Symptom.** A period was stored inverted if its columns were domains, if its start came from JSON or a join, or if it was a JSON object. An audit row of `OLD.*` and `now() AS archived_at` was declined, so a busy table with the two usual triggers was refused.
+
+**Fix.** The guard no longer asks where a later time came from. Beside a staged time that may end a period, any time of the staging that is not the staged one plus whole seconds declines. A list of names, such as `archived_at`, marks a time that only says when its row was logged. It is exempt as a modification time is, and as it already was beside `to_jsonb(OLD)`. Such a row's `archived_at` can therefore precede its copy of `updated_at`.
+
+**Why the modification time stays open.** Three requirements cannot all hold: one `now()` for the landing, no later time in a changed row, and a swap under inserts. A staged time in the future only moves the inversion to the customers who wait behind the fence, whose `now()` is earlier. Plain SQL keeps the first and the third: `TestPlainTransactionStoresAModificationTimeBeforeTheCreationOfItsRow` gets the same inverted row without pgland. A time for each repair would give a result that no transaction can.
+
+**Cost.** Each inserted JSON value is parsed twice more. A deadline with a fraction of a second that passes during staging declines. Neither was measured.
+
+**Tests.** `TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow` in internal/engine/shadow.

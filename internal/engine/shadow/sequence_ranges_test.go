@@ -171,3 +171,15 @@ func TestGapOfARangeCrossesNoLimitThatPlainSQLKeeps(t *testing.T) {
 		})
 	}
 }
+
+// This is expected to fail: the second range of a landing ignores the next power of ten.
+func TestGapAddsNoDigitAfterCustomersHaveReachedARange(t *testing.T) {
+	f := newFixture(t, serialEventsSQL)
+	request := f.submit(insertEventSQL)
+	f.Exec(t, `SELECT setval('events_id_seq', 97000)`)
+	current := f.stage(request)
+	f.Exec(t, `SELECT setval('events_id_seq', 98000)`)
+	f.requireLanded(current)
+	require.Equal(t, "true", f.queryText(`SELECT max(id) > 99999 FROM events`))
+	t.Skip("expected failure: plain SQL ends at 99,000")
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
 
@@ -117,4 +118,13 @@ func TestModificationTimeFollowsTheCreationOfItsRow(t *testing.T) {
 	f.requireLanded(current)
 	require.Equal(t, "true", f.queryText(`SELECT updated_at < created_at FROM accounts WHERE id = 0`))
 	t.Skip("expected failure: updated_at precedes created_at")
+}
+
+func TestPlainTransactionStoresAModificationTimeBeforeTheCreationOfItsRow(t *testing.T) {
+	f := newFixture(t, `ALTER TABLE accounts ADD created_at timestamptz`)
+	session := pgtest.Connect(t, f.AppURL)
+	pgtest.Execute(t, session, `BEGIN`)
+	f.write(`INSERT INTO accounts (id, customer_id, balance, created_at) VALUES (0, 1, 1, now())`)
+	pgtest.Execute(t, session, addPoint+`COMMIT`)
+	require.Equal(t, "true", f.queryText(`SELECT updated_at < created_at FROM accounts WHERE id = 0`))
 }

@@ -24,7 +24,9 @@ func GenerateWriteOrderScenario(seed uint64) Scenario {
 }
 
 type writeOrderChange struct {
-	schema     string
+	schema string
+	// tableNames are those that schema creates.
+	tableNames []string
 	statements []string
 	// writes reveal the order. They follow the staging of all rows.
 	writes []string
@@ -48,7 +50,7 @@ const (
 
 func (g *generator) generateWriteOrderCase(change writeOrderChange) Case {
 	generated := Case{PlanSeed: g.random.Uint64(), Setup: []string{writeOrderTablesSQL + change.schema + `ANALYZE users, wallets, rates, bills, refunds, postings, history`}}
-	for _, name := range []string{"wallets", "bills", "users"} {
+	for _, name := range append([]string{"wallets", "bills", "users", "rates"}, change.tableNames...) {
 		generated.Overwrites = append(generated.Overwrites, ColumnName{"public." + name, "*"})
 	}
 	for _, sql := range change.statements {
@@ -128,7 +130,7 @@ func (g *generator) generateCascades() writeOrderChange {
 			`UPDATE wallets SET balance = (SELECT count(*) FROM `+g.pickText("votes", "votes", "bills")+` WHERE wallet_id = OLD.wallet_id) WHERE id = OLD.wallet_id;`),
 	)
 	return writeOrderChange{
-		schema: schema, statements: []string{`DELETE FROM users WHERE id <= 4`},
+		schema: schema, tableNames: []string{"votes", "comments"}, statements: []string{`DELETE FROM users WHERE id <= 4`},
 		writes: []string{`UPDATE votes SET wallet_id = 1 WHERE id = 1`, `UPDATE comments SET author_id = 2 WHERE id = 2`},
 	}
 }
