@@ -11,3 +11,6 @@ Found by an independent model tester.
 **Cost.** `SET paid_at = now()` needs `--literal` if the session read `paid_at` without an assertion.
 
 **Test.** Three cases of `TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName` failed first.
+
+The tester found two more writes without `--literal`: an insert after `DELETE ... RETURNING *`, whose own result added the unasserted column after its deletes were noted, and an update of a renaming view that named the table in a subquery.
+Deletes are now noted after the result too, and only a statement's targets count as naming the table. Both cases failed first.

@@ -22,3 +22,6 @@ Exemptions that stay: notices, an error's detail, catalog queries, the success o
 **Cost.** A verification query at the end is asserted, so it can refuse the file, and needs a flag if it returns a generated value. So does a last `RETURNING created_at`. The rate of these refusals was not measured.
 
 **Test.** `exemptions_test.go` and `TestResponsesAfterTheLastWriteAreAsserted` in `internal/generate/recording`.
+
+With each fix reverted in turn, the random programs found its wrong result, counted from seed 9,000: a last read in 106 cases, an error's class in 117, a returned key in 8, a view's alias in 225, and the shared `now()` in 318.
+They send no `BEGIN` without a Sync, whose read was lost by the same rule as the last reads.

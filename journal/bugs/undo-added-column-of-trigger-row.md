@@ -11,3 +11,6 @@ Found by an independent model tester.
 **Cost.** One more join in such an undo, which was not timed.
 
 **Test.** Two cases of `TestUndoKeepsAWriteToAnAddedColumn` failed first.
+
+The tester then showed that a rewrite removes the added default from the catalog, so a customer's `NULL` passed for the initial value. The undo of an insert is now refused if its table got a column and was rewritten, whatever the value.
+Testing for a default would miss one that was dropped, as Django does. That case failed first too.

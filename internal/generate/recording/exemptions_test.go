@@ -104,6 +104,11 @@ func TestOverwriteOfAnUnassertedColumnIsFoundUnderEveryName(t *testing.T) {
 		{"an inheritance child", `TABLE members; UPDATE guests SET visit_count = 7;`, "members.visit_count", 2},
 		{"TRUNCATE", `TABLE guests; TRUNCATE guests; INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
 		{"TRUNCATE in a procedure", `TABLE guests; CALL remove_members(); INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 3},
+		{"DELETE with RETURNING", `DELETE FROM guests RETURNING *; INSERT INTO guests VALUES (1, 7);`, "guests.visit_count", 2},
+		{
+			"an update of a view that names its table", `SELECT * FROM accounts WHERE id = 1; UPDATE statements SET credit = 100 WHERE id IN (SELECT min(id) FROM accounts);`,
+			"accounts.balance", 2,
+		},
 		{"a time that is computed from the clock", `TABLE plans; UPDATE plans SET updated_at = now() + interval '30 days';`, "plans.updated_at", 2},
 		{"a document with the clock", `TABLE plans; UPDATE plans SET settings = jsonb_build_object('seen', now());`, "plans.settings", 2},
 		{"the clock in another column than a modification time", `TABLE plans; UPDATE plans SET expires_at = now();`, "plans.expires_at", 2},

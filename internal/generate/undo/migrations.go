@@ -79,23 +79,28 @@ func (c *change) needsColumn(column string) bool {
 // the landing, also to the type that they had. That command both alters the column and rewrites the table.
 func (t *table) formatConversionQuery(changes []*change) string {
 	stored := t.storedLeaves[0]
-	var versions, fileNodes []string
+	var versions []string
 	for index, version := range stored.ColumnVersions {
 		if slices.ContainsFunc(changes, func(c *change) bool { return c.needsColumn(stored.Columns[index]) }) {
 			versions = append(versions, fmt.Sprintf("WHEN %d THEN %s", stored.ColumnNumbers[index], syntax.QuoteLiteral(version)))
 		}
 	}
-	for _, leaf := range t.storedLeaves {
-		fileNodes = mergeColumns(fileNodes, []string{fmt.Sprint(leaf.FileNode)})
-	}
 	if versions == nil {
 		return ""
 	}
 	const problem = "'was altered and its table rewritten, so its values may have been converted'"
-	return fmt.Sprintf("%s\nFROM pg_catalog.pg_attribute a WHERE attrelid = %s::regclass AND CASE attnum %s END <> %s\n"+
-		"  AND (SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%s)) < %d",
+	return fmt.Sprintf("%s\nFROM pg_catalog.pg_attribute a WHERE attrelid = %s::regclass AND CASE attnum %s END <> %s\n  AND %s",
 		t.formatFailingRow("NULL", "attname", problem), syntax.QuoteLiteral(t.QualifiedName),
-		strings.Join(versions, " "), catalog.ColumnVersionSQL, strings.Join(fileNodes, ", "), len(fileNodes))
+		strings.Join(versions, " "), catalog.ColumnVersionSQL, t.formatRewriteTest())
+}
+
+// formatRewriteTest is true if a leaf of t that the landing wrote has been rewritten since.
+func (t *table) formatRewriteTest() string {
+	var fileNodes []string
+	for _, leaf := range t.storedLeaves {
+		fileNodes = mergeColumns(fileNodes, []string{fmt.Sprint(leaf.FileNode)})
+	}
+	return fmt.Sprintf("(SELECT count(*) FROM pg_catalog.pg_class WHERE nullif(relfilenode, 0) IN (%s)) < %d", strings.Join(fileNodes, ", "), len(fileNodes))
 }
 
 // checkConvertedColumns returns an *Error if changes need a stored value of a converted column.
@@ -122,6 +127,10 @@ func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
 	for _, name := range mergeColumns(t.storedColumns, t.listUngeneratedColumns())[len(t.storedColumns):] {
 		initialValue := cmp.Or(t.initialValues[name], "NULL")
 		conditions = append(conditions, fmt.Sprintf("t.%s::text IS DISTINCT FROM (%s)::%s::text", quoteName(name), initialValue, t.Columns[t.FindColumn(name)].TypeName))
+		if t.initialValues[name] == "" {
+			// The rewrite has removed the initial value from the catalog, so a NULL can be a customer's too.
+			conditions = mergeColumns(conditions, []string{t.formatRewriteTest()})
+		}
 	}
 	deletes := filterOperation(changes, model.OperationDelete)
 	if len(conditions) == 0 || len(deletes) == 0 {
@@ -134,7 +143,7 @@ func (f *fileWriter) buildAddedColumnQuery(t *table, changes []*change) string {
 		condition = fmt.Sprintf("(%s) AND NOT EXISTS (SELECT FROM %s a WHERE %s)", condition, t.formatImages(proposal.NewImageSchema), t.formatColumns(key, " AND ", "a.{column} = t.{column}"))
 	}
 	return fmt.Sprintf("%s FROM %s t JOIN %s u ON ROW(%s)::text = ROW(%s)::text\nWHERE %s",
-		t.formatFailingRow(t.formatKeyText(key, "t.{column}"), "NULL", "'has a value in a column that was added after the landing'"),
+		t.formatFailingRow(t.formatKeyText(key, "t.{column}"), "NULL", "'has a value in a column that was added after the landing, or a rewrite of its table has made that unknown'"),
 		t.formatImages(proposal.OldImageSchema), f.writeDataTable(t, t.listDataColumns(prefixLanded, key), deletes),
 		t.formatColumns(key, ", ", "t.{column}"), t.formatColumns(key, ", ", "{new}"), condition)
 }

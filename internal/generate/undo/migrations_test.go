@@ -13,6 +13,9 @@ import (
 func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
 	const migration = `ALTER TABLE t ADD credit int NOT NULL DEFAULT 0, ADD tags text[] DEFAULT '{a}', ADD seen_at timestamptz DEFAULT now(), ADD note text;`
 	const partitionedSQL = `CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT`
+	const rebuildSQL = `CREATE TABLE products (id int PRIMARY KEY, price int); CREATE TABLE t (id int, price int); INSERT INTO products VALUES (1, 1); INSERT INTO t VALUES (1, 1);
+		CREATE FUNCTION rebuild_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM t WHERE id = NEW.id; INSERT INTO t VALUES (NEW.id, NEW.price); RETURN NULL; END';
+		CREATE TRIGGER rebuild_row AFTER UPDATE ON products FOR EACH ROW EXECUTE FUNCTION rebuild_row()`
 	const triggerSQL = `CREATE TABLE users (id int PRIMARY KEY);
 		CREATE FUNCTION copy_user() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
 		  DELETE FROM t WHERE id = OLD.id; INSERT INTO t SELECT NEW.id WHERE NEW.id > 0; RETURN NULL; END';
@@ -35,6 +38,16 @@ func TestUndoKeepsAWriteToAnAddedColumn(t *testing.T) {
 				  INSERT INTO t VALUES (1, (SELECT count(*) FROM users)) ON CONFLICT (id) DO UPDATE SET user_count = excluded.user_count; RETURN NULL; END';
 				CREATE TRIGGER count_users AFTER INSERT OR DELETE ON users FOR EACH ROW EXECUTE FUNCTION count_users()`,
 			change: `INSERT INTO users VALUES (1)`, later: migration + `UPDATE t SET note = 'x'`, query: `SELECT user_count || note FROM t`, expected: "0x",
+		},
+		"a keyless row that a trigger rebuilds": {
+			schema: rebuildSQL, change: `UPDATE products SET price = 2`, later: migration + `UPDATE t SET note = 'x'`, expected: "column that was added after the landing",
+		},
+		"no write to a keyless row that a trigger rebuilds": {
+			schema: rebuildSQL, change: `UPDATE products SET price = 2`, later: `ALTER TABLE t ADD note text, ADD credit int DEFAULT 0`, query: `SELECT price::text FROM t`, expected: "1",
+		},
+		"NULL over a default after a rewrite": {
+			schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`,
+			later: `ALTER TABLE t ADD note text DEFAULT 'weekly'; CLUSTER t USING t_pkey; ALTER TABLE t ALTER note DROP DEFAULT; UPDATE t SET note = NULL`, expected: "public.t id=1",
 		},
 		"a write of a later default": {
 			schema: `CREATE TABLE t (id int PRIMARY KEY)`, change: `INSERT INTO t VALUES (1)`,

@@ -198,10 +198,12 @@ func TestAgentReadsAllRowsAndProposesAnUndo(t *testing.T) {
 	assert.Len(t, rows, 8)
 	assert.True(t, f.call("list_rows", arguments{"id": id, "key": "8"}).Truncated)
 
-	undo := f.call("undo_proposal", arguments{"id": id})
+	undo := f.call("undo_proposal", arguments{"id": id, "idempotency_key": "undo"})
 	assert.Zero(t, f.getBalance(8))
 	require.Equal(t, "landed", f.call("land_proposal", arguments{"id": undo.ID}).State)
 	assert.EqualValues(t, 100, f.getBalance(8))
+	assert.Equal(t, undo.ID, f.call("undo_proposal", arguments{"id": id, "idempotency_key": "undo"}).ID)
+	assert.Equal(t, "invalid_state", f.callTool("undo_proposal", arguments{"id": id, "idempotency_key": "another"}, true).Error.Code)
 	assert.Len(t, f.call("list_proposals", arguments{"title": "undo"}).Proposals, 1)
 	assert.Equal(t, "forbidden", f.callTool("forget_proposal", arguments{"id": id}, true).Error.Code)
 }

@@ -90,10 +90,32 @@ func shortenOnlyRow(page *model.RowPage) rowsOutput {
 }
 
 func (s *Server) submitUndo(ctx context.Context, input undoInput) (undoOutput, error) {
+	var notes []string
+	var source string
 	file, err := s.api.GetUndo(ctx, input.ID)
-	if err != nil {
+	if err == nil {
+		source = file.Source
+		notes = file.Notes
+	} else if input.IdempotencyKey != "" {
+		// The server returns the landed undo for its own key and file, and rejects any other key.
+		source = s.findLandedUndoSource(ctx, input.ID)
+	}
+	if source == "" {
 		return undoOutput{}, err
 	}
-	submitted, err := s.submitProposal(ctx, submitInput{Source: file.Source, IdempotencyKey: input.IdempotencyKey, waitInput: input.waitInput})
-	return undoOutput{proposalReport: submitted, Notes: file.Notes}, err
+	submitted, err := s.submitProposal(ctx, submitInput{Source: source, IdempotencyKey: input.IdempotencyKey, waitInput: input.waitInput})
+	return undoOutput{proposalReport: submitted, Notes: notes}, err
+}
+
+// findLandedUndoSource returns the file that has undone the proposal id, or "" if none can be read.
+func (s *Server) findLandedUndoSource(ctx context.Context, id string) string {
+	reverted, err := s.api.GetProposal(ctx, id)
+	if err != nil || reverted.RevertedByID == "" {
+		return ""
+	}
+	undo, err := s.api.GetProposal(ctx, reverted.RevertedByID)
+	if err != nil {
+		return ""
+	}
+	return undo.Source
 }

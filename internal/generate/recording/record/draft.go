@@ -189,7 +189,12 @@ func (b *builder) addEntry(entry *Entry) error {
 	for _, problem := range problems {
 		b.addProblem(entry, b.applyLiteralOption(entry, problem))
 	}
-	return b.addStatement(entry, root, pins)
+	err = b.addStatement(entry, root, pins)
+	if entry.IsCommittedWrite() && entry.Result != nil {
+		// Its own RETURNING can have added unasserted columns.
+		b.unasserted.addDeletes(entry, b.generated.schema)
+	}
+	return err
 }
 
 // needsStatement reports whether the file must have entry, whose tree is root. It returns an error if it must and cannot.

@@ -23,19 +23,16 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 		return nil
 	}
 	names := slices.SortedFunc(maps.Keys(u.storedColumns), func(first, second columnName) int { return strings.Compare(first.String(), second.String()) })
-	relations := Analyze(entry.SQL).Relations
+	targets := listAssignedRelations(root)
 	assignments := syntax.ListAssignments(root)
 	callsVolatileFunction := syntax.Contains(root, func(node any) bool {
 		mayWrite, _ := schema.classifyCall(node)
 		return mayWrite
 	})
-	// The write log has nothing for TRUNCATE, which functions and triggers can run too.
-	mayTruncate := schema.findClockUse(entry).mayTruncate
+	u.addDeletes(entry, schema)
 	for _, name := range names {
-		u.deletedColumns[name] = u.deletedColumns[name] || mayTruncate || hasWrite(entry, writelog.DeletePrefix, name)
-	}
-	for _, name := range names {
-		namesTable := !name.isRootTable || slices.Contains(relations, name.table)
+		namesTable := !name.isRootTable || slices.Contains(targets, name.table)
+		mayUseView := name.isRootTable && slices.ContainsFunc(targets, func(target string) bool { return target != name.table })
 		isReplaced := slices.ContainsFunc(assignments, func(assignment syntax.Assignment) bool {
 			return assignment.Column == name.column && !isRelativeValue(assignment.Value, assignment) && !setsModificationTime(assignment)
 		})
@@ -43,7 +40,7 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 		switch {
 		case namesTable && isReplaced:
 			cause = "it replaces"
-		case hasWrite(entry, writelog.UpdatePrefix, name) && (!namesTable || len(assignments) == 0 || callsVolatileFunction):
+		case hasWrite(entry, writelog.UpdatePrefix, name) && (!namesTable || mayUseView || len(assignments) == 0 || callsVolatileFunction):
 			cause = "its function, trigger or view may replace"
 		case hasWrite(entry, writelog.InsertPrefix, name) && u.deletedColumns[name]:
 			cause = "its insert after a delete may replace"
@@ -54,6 +51,36 @@ func (u *unassertedValues) checkOverwrites(entry *Entry, root *pg.Node, schema *
 			cause, name, u.storedColumns[name])
 	}
 	return nil
+}
+
+// addDeletes notes the unasserted columns whose rows entry can delete.
+func (u *unassertedValues) addDeletes(entry *Entry, schema *Schema) {
+	if len(u.storedColumns) == 0 {
+		return
+	}
+	// The write log has nothing for TRUNCATE, which functions and triggers can run too.
+	mayTruncate := schema.findClockUse(entry).mayTruncate
+	for name := range u.storedColumns {
+		u.deletedColumns[name] = u.deletedColumns[name] || mayTruncate || hasWrite(entry, writelog.DeletePrefix, name)
+	}
+}
+
+// listAssignedRelations returns the unqualified names of the relations that the SET clauses in root update.
+func listAssignedRelations(root *pg.Node) (names []string) {
+	syntax.Walk(root, func(node any) bool {
+		switch node := node.(type) {
+		case *pg.UpdateStmt:
+			names = append(names, node.Relation.Relname)
+		case *pg.MergeStmt:
+			names = append(names, node.Relation.Relname)
+		case *pg.InsertStmt:
+			if node.OnConflictClause.GetTargetList() != nil {
+				names = append(names, node.Relation.Relname)
+			}
+		}
+		return true
+	})
+	return names
 }
 
 // hasWrite reports whether entry.Writes has operationPrefix for the table of name.
