@@ -49,14 +49,20 @@ func TestBlockWithAHarmfulGapIsRefused(t *testing.T) {
 		"suspended key and a trigger": {"ALTER TABLE accounts DROP CONSTRAINT own_plan;\nUPDATE accounts SET plan_id = 2;\nALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;", 3, 4},
 		"counter and backfill": {"ALTER TABLE plans ADD use_count int; CREATE FUNCTION count_use() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET use_count = coalesce(use_count, 0) + 1; RETURN NULL; END';\n" +
 			"CREATE TRIGGER count_use AFTER INSERT ON accounts EXECUTE FUNCTION count_use();\nUPDATE plans SET use_count = 50 WHERE use_count IS NULL;", 4, 5},
-		"drop beside an addition": {"ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CHECK (balance > 0);\nUPDATE plans SET name = name;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (kind <> '');", 3, 5},
-		"rule before default":     {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
-		"build after a rename":    {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
+		"drop beside an addition":  {"ALTER TABLE accounts DROP CONSTRAINT known_kind, ADD CHECK (balance > 0);\nUPDATE plans SET name = name;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (kind <> '');", 3, 5},
+		"two defaults of a column": {"ALTER TABLE plans ALTER name DROP DEFAULT;\nINSERT INTO schema_migrations VALUES ('1');\nALTER TABLE plans ALTER name SET DEFAULT 'new';", 3, 5},
+		"default and trigger":      {"ALTER TABLE plans ALTER name SET DEFAULT 'new';\nINSERT INTO schema_migrations VALUES ('1');\n" + newTriggerSQL, 3, 5},
+		"trigger and default":      {newTriggerSQL + "\nSET work_mem = '8MB';\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';", 3, 5},
+		"defaults of two tables":   {"ALTER TABLE plans ALTER name SET DEFAULT 'new';\nDELETE FROM events;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';", 3, 5},
+		"new and old default":      {"ALTER TABLE plans ADD tier text; ALTER TABLE plans ALTER tier SET DEFAULT 'a';\nINSERT INTO schema_migrations VALUES ('1');\nALTER TABLE plans ALTER name SET DEFAULT 'new';", 3, 5},
+		"rule before default":      {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts ALTER kind SET DEFAULT 'a';\nALTER TABLE accounts ALTER kind SET NOT NULL;", 4, 5},
+		"build after a rename":     {"ALTER TABLE accounts DROP CONSTRAINT known_kind;\nALTER TABLE accounts RENAME kind TO class;\nALTER TABLE accounts ADD CONSTRAINT known_kind CHECK (class <> '');\n" + newTriggerSQL, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			runPsql(t, f.branch, triggerSchemaSQL+`ALTER TABLE events ADD CONSTRAINT own_account FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE;
-				ALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans`)
+				ALTER TABLE accounts ADD CONSTRAINT own_plan FOREIGN KEY (plan_id) REFERENCES plans;
+				ALTER TABLE plans ALTER name SET DEFAULT 'old'; CREATE TABLE schema_migrations (version text)`)
 			refusal := requireRefusal(t, f.rehearseMigration("BEGIN;\n"+test.sql+"\nCOMMIT;"), model.ReasonUnsupported)
 			require.Contains(t, refusal.Message, fmt.Sprintf("lines %d and %d", test.earlierLine, test.laterLine))
 			require.Contains(t, refusal.Hint, "COMMIT")
@@ -450,4 +456,21 @@ func TestImpliedUniqueIndexEqualsThatOfPsql(t *testing.T) {
 	require.Equal(t, dumpDatabase(t, f.branch), dumpDatabase(t, f.primary))
 	_, err := f.admin.Exec(t.Context(), `INSERT INTO plans VALUES (3, 'FREE')`)
 	require.ErrorContains(t, err, "by_name")
+}
+
+// An insert between two fences would get the new column's default beside the other column's old one.
+func TestDefaultOfANewColumnSharesTheFenceOfOtherDefaults(t *testing.T) {
+	f := newFixture(t)
+	for _, sql := range []string{
+		`BEGIN; ALTER TABLE plans ADD tier text; ALTER TABLE plans ALTER name SET DEFAULT 'new'; ALTER TABLE plans ALTER tier SET DEFAULT 'basic'; COMMIT`,
+		`BEGIN; ALTER TABLE plans ADD rank text; ALTER TABLE plans ALTER rank SET DEFAULT 'basic'; ALTER TABLE plans ALTER name SET DEFAULT 'newer'; COMMIT`,
+	} {
+		steps := f.landMigration(sql)
+		require.Len(t, steps, 2)
+		require.Len(t, steps[1].Commit.Statements, 2)
+	}
+	// Django fills a column of each of two tables in this way.
+	const fillFormat = `ALTER TABLE %[1]s ALTER %[2]s SET DEFAULT 0; UPDATE %[1]s SET %[2]s = 0 WHERE %[2]s IS NULL;
+		ALTER TABLE %[1]s ALTER %[2]s SET NOT NULL; ALTER TABLE %[1]s ALTER %[2]s DROP DEFAULT;`
+	f.landMigration("BEGIN;" + fmt.Sprintf(fillFormat, "accounts", "balance") + fmt.Sprintf(fillFormat, "events", "amount") + "COMMIT")
 }

@@ -72,7 +72,9 @@ type Block struct {
 	ImplicitUses  []ImplicitUse
 	behaviorNames []string
 	behaviorLine  int
-	viewLine      int
+	// codeLine is behaviorLine without renames.
+	codeLine int
+	viewLine int
 	// defaultNames are in the steps that set a default or add a column with one. lastDefaultLine is that of the last such step.
 	defaultNames    []string
 	lastDefaultLine int
@@ -279,9 +281,20 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 			return nil, err
 		}
 	}
+	// An insert observes the default of a new column too, so that commits with whatever else changes the result of a write.
+	if slices.ContainsFunc(steps, func(step Step) bool { return step.effect.kind >= effectDefault && !step.effect.isRename }) {
+		for index := range steps {
+			if slices.ContainsFunc(steps[index].effect.defaults, func(change defaultChange) bool { return !change.isDrop }) {
+				steps[index].effect.kind = max(steps[index].effect.kind, effectDefault)
+			}
+		}
+	}
 	for _, step := range steps {
 		if step.effect.kind == effectBehavior {
 			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
+			if !step.effect.isRename {
+				b.codeLine = cmp.Or(b.codeLine, step.Line)
+			}
 			b.behaviorNames = append(b.behaviorNames, step.effect.usedNames...)
 		}
 		if step.effect.storesValue || slices.ContainsFunc(step.effect.defaults, func(change defaultChange) bool { return !change.isDrop }) {
@@ -325,6 +338,8 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 		return &DivisionError{b.dropLine, step.Line, fewerRulesCause}
 	case isBehavior && b.dataLine+b.coreLine > 0:
 		return &DivisionError{cmp.Or(b.dataLine, b.coreLine), step.Line, missedWriteCause}
+	case isBehavior && !step.effect.isRename && b.findLastingDefault(after, objectKey{}) > 0:
+		return &DivisionError{b.findLastingDefault(after, objectKey{}), step.Line, missedWriteCause}
 	}
 	for key, object := range after {
 		if step.effect.skipsRows && slices.Contains(step.effect.createdNames, key.name) && strings.HasSuffix(object.Definition, " NOT VALID") && b.writeLines[key.table] > 0 {
@@ -336,15 +351,40 @@ func (b *Block) checkStep(step Step, after map[objectKey]Object) error {
 		if change.usesState {
 			line = cmp.Or(line, b.dataLine)
 		}
+		// A write to a table of versions, a SET, or a data change of another table can separate it from the rest of the core.
+		coreLine := 0
+		if change.isExisting {
+			coreLine = cmp.Or(b.codeLine, b.findLastingDefault(after, change.column))
+		}
 		switch {
-		case line == 0 || change.isAdded:
-		case change.isDrop && (!change.hadDefault || !change.isExisting || b.defaultLines[change.column] > 0):
-		case !change.hadDefault && !change.usesState && after[change.column].IsNotNull: // That finds a row without a value.
-		default:
+		case line+coreLine == 0 || change.isAdded:
+		case change.isDrop && (!change.hadDefault || !change.isExisting || b.defaultLines[change.column] > 0 && (line > 0 || !b.hadDefault(change.column))):
+		case !change.hadDefault && !change.usesState && after[change.column].IsNotNull && (line > 0 || !b.hadDefault(change.column)): // That finds a row without a value.
+		case line > 0:
 			return &DivisionError{line, step.Line, "a row that a customer inserts between them would get the effect of neither"}
+		default:
+			return &DivisionError{coreLine, step.Line, missedWriteCause}
 		}
 	}
 	return nil
+}
+
+// hadDefault reports whether column had a default at the start of the block.
+func (b *Block) hadDefault(column objectKey) bool {
+	return slices.ContainsFunc(b.Start, func(object Object) bool { return object.HasDefault && object.getKey() == column })
+}
+
+// findLastingDefault returns the first line of an earlier part that has changed a default, or 0. It ignores a column that has none
+// before the block and in after, and a new column of another table than that of laterColumn.
+func (b *Block) findLastingDefault(after map[objectKey]Object, laterColumn objectKey) (firstLine int) {
+	for column, line := range b.defaultLines {
+		isExisting := slices.ContainsFunc(b.Start, func(object Object) bool { return object.getKey() == column })
+		isSameTable := column.schema == laterColumn.schema && column.table == laterColumn.table
+		if (b.hadDefault(column) || after[column].HasDefault) && (isExisting || isSameTable) && (firstLine == 0 || line < firstLine) {
+			firstLine = line
+		}
+	}
+	return firstLine
 }
 
 // restoresRule reports whether step adds a rule under a name that one had at the start of the block, and that an earlier part has freed.

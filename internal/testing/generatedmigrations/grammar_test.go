@@ -64,10 +64,13 @@ type fragment struct {
 const (
 	dropEntryTriggerSQL   = `DROP TRIGGER IF EXISTS add_entry ON wallets`
 	createEntryTriggerSQL = `CREATE TRIGGER add_entry AFTER INSERT OR UPDATE OF balance ON wallets FOR EACH ROW EXECUTE FUNCTION add_entry('new')`
-	centsFunctionSQL      = `CREATE OR REPLACE FUNCTION set_cents() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.cents := NEW.balance * 100; RETURN NEW; END'`
-	centsTriggerSQL       = `CREATE OR REPLACE TRIGGER set_cents BEFORE INSERT OR UPDATE OF balance ON wallets FOR EACH ROW EXECUTE FUNCTION set_cents()`
-	centsBackfillSQL      = `UPDATE wallets SET cents = balance * 100 WHERE cents IS NULL`
-	tierBackfillSQL       = `UPDATE wallets SET tier = 'first' WHERE tier IS NULL`
+	entryFunctionSQL      = `CREATE OR REPLACE FUNCTION add_entry() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS
+		  'BEGIN INSERT INTO entries VALUES (NEW.id, upper(TG_ARGV[0])); RETURN NULL; END'`
+	renameEntriesSQL = `ALTER TABLE entries RENAME TO earlier_entries`
+	centsFunctionSQL = `CREATE OR REPLACE FUNCTION set_cents() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.cents := NEW.balance * 100; RETURN NEW; END'`
+	centsTriggerSQL  = `CREATE OR REPLACE TRIGGER set_cents BEFORE INSERT OR UPDATE OF balance ON wallets FOR EACH ROW EXECUTE FUNCTION set_cents()`
+	centsBackfillSQL = `UPDATE wallets SET cents = balance * 100 WHERE cents IS NULL`
+	tierBackfillSQL  = `UPDATE wallets SET tier = 'first' WHERE tier IS NULL`
 )
 
 // backfills can also apply to a write that follows their block's core.
@@ -125,11 +128,8 @@ var fragments = []fragment{
 	{statements: []string{`ALTER TYPE state ADD VALUE IF NOT EXISTS 'frozen'`}, isRepeatable: true, otherDDL: []string{`ALTER TYPE state ADD VALUE 'frozen' BEFORE 'open'`}},
 	{statements: []string{`ALTER TABLE profiles ADD IF NOT EXISTS note text`, `ALTER TABLE profile_history ADD IF NOT EXISTS note text`}, needsBlock: true, isRepeatable: true},
 	{statements: []string{`DROP VIEW totals`, `CREATE VIEW totals AS SELECT sum(balance) AS total FROM wallets`}},
-	{statements: []string{
-		`CREATE OR REPLACE FUNCTION add_entry() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS
-		  'BEGIN INSERT INTO entries VALUES (NEW.id, upper(TG_ARGV[0])); RETURN NULL; END'`,
-	}, isRepeatable: true},
-	{statements: []string{`ALTER TABLE entries RENAME TO earlier_entries`, `CREATE TABLE entries (id int, source text)`}, needsBlock: true},
+	{statements: []string{entryFunctionSQL}, isRepeatable: true},
+	{statements: []string{renameEntriesSQL, `CREATE TABLE entries (id int, source text)`}, needsBlock: true},
 	{statements: []string{`ALTER TABLE profiles RENAME visit_count TO old_visit_count`, `ALTER TABLE profile_history RENAME visit_count TO old_visit_count`}},
 	{statements: []string{`INSERT INTO schema_migrations VALUES ('1') ON CONFLICT DO NOTHING`, `COMMENT ON TABLE plans IS 'versioned'`}, isRepeatable: true},
 	{statements: []string{
@@ -229,6 +229,19 @@ func interleaveFragments(random *rand.Rand, chosen []fragment) string {
 		remaining = slices.DeleteFunc(remaining, func(rest []string) bool { return len(rest) == 0 })
 	}
 	return strings.Join(append(statements, "COMMIT"), ";\n")
+}
+
+// delayEntryFunction returns the case in which entryFunctionSQL follows its block, if that block also replaces the table entries.
+// A call that began before such a block's commit runs the old body on the new table: see TestCallSpansTheReplacementOfItsTable.
+func (c testCase) delayEntryFunction() (delayed testCase, isDelayed bool) {
+	index := slices.IndexFunc(c.transactions, func(sql string) bool {
+		return strings.Contains(sql, entryFunctionSQL) && strings.Contains(sql, renameEntriesSQL)
+	})
+	if index < 0 {
+		return c, false
+	}
+	c.transactions = slices.Concat(c.transactions[:index], []string{strings.Replace(c.transactions[index], entryFunctionSQL+";\n", "", 1), entryFunctionSQL}, c.transactions[index+1:])
+	return c, true
 }
 
 // formatFile permits any drift and overwrite, because the customer keeps writing the rows of each backfill.

@@ -282,6 +282,17 @@ func (r *caseRun) compareLanded(ctx context.Context, expected *expectation) erro
 			expected.outcomes[outcome] = expected.outcomes[outcome] || canBeLate
 		}
 	}
+	if delayed, isDelayed := r.delayEntryFunction(); isDelayed {
+		spanning, err := r.reference.buildExpectation(ctx, delayed, 1)
+		if err != nil {
+			return err
+		}
+		for outcome := range spanning.outcomes {
+			if _, isExpected := expected.outcomes[outcome]; !isExpected {
+				expected.outcomes[outcome] = false
+			}
+		}
+	}
 	err := r.waitForCleanup(ctx)
 	for range writeKinds {
 		err = errors.Join(err, r.addWrite(ctx, true))
