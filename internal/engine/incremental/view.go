@@ -181,6 +181,12 @@ func (v *View) newReadFunction(ctx context.Context, before, after Reader) relati
 // ListKeys returns the keys that have output. A check passes if there are none.
 func (v *View) ListKeys() []relational.Row { return v.result.listKeys() }
 
+// HasKey reports whether key has output.
+func (v *View) HasKey(key relational.Row) bool {
+	_, hasKey := v.result.groups[key.Encode()]
+	return hasKey
+}
+
 // CountKeys returns the number of keys that have output.
 func (v *View) CountKeys() int { return len(v.result.groups) }
 

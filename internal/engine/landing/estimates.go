@@ -206,6 +206,8 @@ func (l *Landing) reviewStepError(index int, err error) error {
 	case errors.Is(err, errSlowView), code == pgerrcode.QueryCanceled:
 		l.load.Steps[index].RepairFailureCount++
 		l.needsBranch = l.needsBranch || code != ""
+	case errors.Is(err, errSkippedRow):
+		current.rejectView(err.Error())
 	case isRewriteError, errors.Is(err, errSessionChanged), errors.Is(err, errUncopiedWrite), errors.Is(err, relational.ErrTooManyRows), code != "" && !sqlstate.IsTransient(code):
 		current.rejectView(err.Error())
 		current.rejectParts(err.Error())

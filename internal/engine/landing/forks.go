@@ -2,6 +2,7 @@ package landing
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -69,6 +70,9 @@ func (e *executor) compareWithView(index int, mayContinue bool) ([]relational.Ro
 }
 
 func (e *executor) checkComparison(index int, missing, stale []relational.Row, mayContinue bool) error {
+	if len(stale) > 0 && e.steps[index].countStaleView(e.forks[index].view, stale) >= maxEqualStaleViews {
+		return &viewError{index, errSkippedRow}
+	}
 	if len(stale) > 0 {
 		return e.newKeyConflict(index, stale, "values changed that the statement had already used")
 	}
@@ -76,6 +80,38 @@ func (e *executor) checkComparison(index int, missing, stale []relational.Row, m
 		return e.newKeyConflict(index, missing, "further rows began to match the statement")
 	}
 	return nil
+}
+
+// maxEqualStaleViews is the number of consecutive tries with stale keys and an equal viewState after which a statement loses its view.
+// A commit that made it skip a row would have changed the view. A BEFORE trigger that returns NULL does not.
+const maxEqualStaleViews = 4
+
+var errSkippedRow = errors.New("it does not write every row that it selects, as when a trigger skips one")
+
+// viewState differs after a commit has removed a key of a view, or changed the entries of one of some keys.
+type viewState struct {
+	keyCount        int
+	changeTimeNanos int64
+}
+
+// countStaleView returns the new value of s.equalStaleCount.
+func (s *step) countStaleView(view *incremental.View, stale []relational.Row) int {
+	state := viewState{keyCount: view.CountKeys()}
+	for _, key := range stale {
+		if !view.HasKey(key) {
+			s.equalStaleCount = 0
+			return 0
+		}
+		if changedAt := view.GetChangeTime(key); !changedAt.IsZero() {
+			state.changeTimeNanos = max(state.changeTimeNanos, changedAt.UnixNano())
+		}
+	}
+	if state != s.staleView {
+		s.staleView = state
+		s.equalStaleCount = 0
+	}
+	s.equalStaleCount++
+	return s.equalStaleCount
 }
 
 func (e *executor) newKeyConflict(index int, keys []relational.Row, cause string) error {

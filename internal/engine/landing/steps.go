@@ -37,6 +37,9 @@ type step struct {
 	generatesUnrangedValues bool
 	// isReplay is true if the step replays the update queue of anchor.
 	isReplay bool
+	// staleView is the state of the step's view at its newest stale keys, and equalStaleCount the number of consecutive tries that had it.
+	staleView       viewState
+	equalStaleCount int
 }
 
 func listOrigins(file *proposal.File) (origins []footprint.Origin) {

@@ -1,6 +1,7 @@
 package landing_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -203,4 +204,26 @@ func TestViewFollowsAKeyWhoseTextDependsOnASetting(t *testing.T) {
 			assert.Equal(t, test.hasView, current.HasView(0))
 		})
 	}
+}
+
+func TestSlowStatementLandsIfATriggerSkipsARow(t *testing.T) {
+	f := newFixture(t, `CREATE TRIGGER z_skip BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		INSERT INTO notes SELECT id, '' FROM accounts WHERE id <= 30;`)
+	request := f.prepare("-- pgland:overwrite accounts.status\n"+
+		`UPDATE accounts SET status = 'noted' WHERE id IN (SELECT account_id FROM notes GROUP BY 1 HAVING max(md5(account_id::text)) > '')`, 0)
+	f.write(`UPDATE accounts SET status = 'noted' WHERE id = 7`)
+	request.Evidence.Rewrites[0].HasParts = false
+	current := f.lander.NewLanding(request)
+	defer current.Close(t.Context())
+	current.SetConflictRate(0, 100)
+	var err error
+	for range 8 {
+		_, err = current.Attempt(t.Context())
+		if _, isContention := errors.AsType[*landing.ContentionError](err); !isContention {
+			break
+		}
+		require.True(t, current.GetPlan().Steps[0].IsEarly())
+	}
+	require.NoError(t, err)
+	assert.Equal(t, "30", f.queryText(`SELECT count(*) FROM accounts WHERE status = 'noted'`))
 }
