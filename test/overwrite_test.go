@@ -45,16 +45,18 @@ func TestReportListsTheWrittenColumnFirstWithItsDirective(t *testing.T) {
 	h.landWithReason(allowed.ID, "")
 }
 
-// The rehearsal cannot list these tables, so only the change feed shows that nobody has deleted a row.
+// The rehearsal cannot list these tables, or no key identifies their rows, so only the change feed shows that nobody has deleted a row.
 func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	h.waitForSQL("SELECT is_feed_streaming FROM pgland.leader")
-	h.execute(`CREATE TABLE holders (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+	h.execute(`CREATE TABLE holders (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), is_active boolean DEFAULT true);
+		CREATE TABLE rollups (id serial PRIMARY KEY, holder_id uuid);
 		CREATE TABLE holder_totals (holder_id uuid PRIMARY KEY, amount int);
 		CREATE TABLE jobs (id serial PRIMARY KEY, payload jsonb);
 		ALTER TABLE holder_totals ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY is_visible ON holder_totals USING (true);
 		INSERT INTO holders SELECT gen_random_uuid() FROM generate_series(1, 30);
+		INSERT INTO rollups (holder_id) SELECT id FROM holders;
 		INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM generate_series(1, 12000) id`)
 	for _, test := range []struct{ source, harmlessSQL, removalSQL string }{
 		{
@@ -64,6 +66,10 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 		{
 			`INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM holders WHERE id::text NOT IN (SELECT payload ->> 'holder' FROM jobs)`,
 			`INSERT INTO jobs (payload) VALUES ('{"holder": 0}')`, `UPDATE jobs SET payload = '{"holder": 0}' WHERE id = 12001`,
+		},
+		{
+			`DELETE FROM rollups WHERE holder_id IN (SELECT id FROM holders WHERE is_active); INSERT INTO rollups (holder_id) SELECT id FROM holders WHERE is_active`,
+			`UPDATE holders SET is_active = false WHERE id = (SELECT holder_id FROM rollups ORDER BY id DESC LIMIT 1)`, `DELETE FROM rollups WHERE id = (SELECT max(id) FROM rollups)`,
 		},
 	} {
 		source := "-- pgland:drift max 1000\n" + test.source

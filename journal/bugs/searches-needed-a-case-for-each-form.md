@@ -26,6 +26,8 @@ A change that deletes and inserts without a unique key must repeat all of the re
 
 The first version refused two ledger proposals of the corpus, whose inserts have a new transfer's identifier and so never equalled the rehearsal's. Foreign keys did not show that column, but its values do.
 
+My own review then found that it missed a search through a temporary table, by `lower()` of a unique column, or by a timestamp alone.
+
 **Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. The evidence format is 7.
 
 **Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,

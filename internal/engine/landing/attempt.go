@@ -194,13 +194,16 @@ func (a *attempt) setUpTransaction(ctx context.Context) error {
 }
 
 // verifyOutcome applies the rules that can refuse a proposal whose steps all ran.
-func (a *attempt) verifyOutcome() error {
+func (a *attempt) verifyOutcome(ctx context.Context) error {
 	outcome := a.transaction.GetOutcome()
 	a.result = &outcome.Result
 	if a.request.Staged != nil {
 		if err := a.request.Staged.CompleteResult(a.result); err != nil {
 			return err
 		}
+	}
+	if err := a.verifyInserts(ctx, outcome); err != nil {
+		return err
 	}
 	if err := cmp.Or(a.program.VerifyImageNames(outcome.Result), outcome.CheckOverwrites()); err != nil {
 		return err

@@ -67,10 +67,7 @@ func (a *attempt) executeFence(ctx context.Context) error {
 	failpoint.Inject("landing_inside_fence")
 	err = a.limitFeedWait(getMarkedContext(), a.validateReads)
 	if err == nil {
-		err = a.verifyInserts(ctx)
-	}
-	if err == nil {
-		err = a.verifyOutcome()
+		err = a.verifyOutcome(ctx)
 	}
 	if err == nil {
 		err = a.verifyRemainingCounts(ctx)

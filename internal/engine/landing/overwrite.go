@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/pgland/pgland/internal/engine/execution"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
@@ -31,8 +32,8 @@ func (l *Landing) getOverwriteAnalysis(ctx context.Context, tables *catalog.Cata
 	return evidence.ReanalyzeOverwrites(ctx, session.GetConnection(), l.request.File, tables)
 }
 
-// verifyInserts sends the queries that the overwrite rule needs for inserts that the rehearsal did not make.
-func (a *attempt) verifyInserts(ctx context.Context) error {
+// verifyInserts sends the queries that the overwrite rule needs for the inserts in outcome, which has the counts of the whole landing.
+func (a *attempt) verifyInserts(ctx context.Context, outcome execution.Outcome) error {
 	var testRemoval overwrite.RemovalTest
 	if a.request.TestRemoval != nil {
 		testRemoval = func(ctx context.Context, table footprint.Table, columnNames []string) (mayHaveRemoval bool, err error) {
@@ -43,10 +44,15 @@ func (a *attempt) verifyInserts(ctx context.Context) error {
 			return mayHaveRemoval, err
 		}
 	}
-	if a.request.Staged != nil {
-		return a.request.Staged.VerifyInserts(ctx, a.session.GetConnection(), testRemoval)
+	querier := uninterruptedQuerier{a.session.GetConnection()}
+	err := outcome.Overwrites.VerifyRebuiltTables(ctx, outcome.Result, testRemoval)
+	switch {
+	case err != nil:
+		return err
+	case a.request.Staged != nil:
+		return a.request.Staged.VerifyInserts(ctx, querier, testRemoval)
 	}
-	return a.transaction.GetOutcome().Overwrites.VerifyInserts(ctx, a.session.GetConnection(), testRemoval)
+	return outcome.Overwrites.VerifyInserts(ctx, querier, testRemoval)
 }
 
 // reviewOverwrite returns err, unless that is an overwrite that another attempt may

@@ -41,10 +41,10 @@ type Staged interface {
 	LockTables(ctx context.Context, batch *pgx.Batch, sendBatch func() error) error
 	// QueueRepair makes the shadow tables current, then calls queueFencedSteps. It may call sendBatch too.
 	QueueRepair(batch *pgx.Batch, sendBatch func() error, queueFencedSteps func()) error
-	// VerifyInserts completes the overwrite rule for the rows of that repair.
-	VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval overwrite.RemovalTest) error
 	// CompleteResult adds the staged steps to the result of the fenced ones.
 	CompleteResult(result *model.Result) error
+	// VerifyInserts completes the overwrite rule for the rows of the repair.
+	VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval overwrite.RemovalTest) error
 	// QueueSwap follows the verdict and precedes the commit. It includes transaction.QueueLateWriteCheck.
 	QueueSwap(batch *pgx.Batch, transaction *execution.Transaction)
 }

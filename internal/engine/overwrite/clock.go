@@ -61,6 +61,17 @@ func (c Clock) isInValue(cell value, kind valueKind) bool {
 	return kind != kindDate && c.isStamp(value{isNull: true}, cell, kind) || hasStart(0) || hasStart(c.ZoneOffset)
 }
 
+// removeCurrentTime returns the text of cell, with a replacement for the current time that is equal in all executions.
+func (c Clock) removeCurrentTime(cell value, kind valueKind) string {
+	switch {
+	case len(cell.text) < len(time.DateTime):
+		return cell.text
+	case c.isInValue(cell, kind):
+		return "now"
+	}
+	return c.replaceRelativeTimes(cell.text)
+}
+
 var fractionalTimestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d+`)
 
 // replaceRelativeTimes replaces each timestamp in text that has the microseconds of now(), as now() + '1 day' does, by its offset from now().

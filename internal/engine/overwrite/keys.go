@@ -157,11 +157,7 @@ func (k *insertedKey) hashInsertion(hash uint64, leaf *catalog.Table, row []valu
 	if k.hasCustomEquality {
 		values := k.selectValues(row)
 		for position, cell := range values {
-			if clock.isInValue(cell, k.columns[position].kind) {
-				values[position].text = "now"
-			} else {
-				values[position].text = clock.replaceRelativeTimes(cell.text)
-			}
+			values[position].text = clock.removeCurrentTime(cell, k.columns[position].kind)
 		}
 		hash, _ = k.hashValues(values)
 	}

@@ -4,6 +4,7 @@ package overwrite
 // Any insert can then restore a row that someone has deleted, so the landing must itself delete each row that the rehearsal did.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -49,26 +50,54 @@ func (c *comparison) countUnrehearsedDelete(change parsedChange) {
 	}
 }
 
-// CheckRebuiltTables returns a *model.Refusal if a landing with the counts in result inserts into a table, and lacks one of the rehearsal's deletes from it.
-func (r *Recorder) CheckRebuiltTables(result model.Result) error {
-	if r.rule.isSeriesPart {
-		return nil
-	}
+// rebuiltTable is one that a landing inserts into, and of whose rehearsed deletes it has only deletedCount.
+type rebuiltTable struct {
+	root         *catalog.Table
+	rehearsed    *TableBaseline
+	deletedCount int64
+}
+
+// listIncompleteRebuilds takes the counts of the whole landing.
+func (r *Recorder) listIncompleteRebuilds(result model.Result) (tables []rebuiltTable) {
 	for _, root := range r.rule.catalog.Tables {
-		rehearsed := r.rule.Baseline[root.QualifiedName]
-		if rehearsed == nil || rehearsed.RebuiltRowCount == 0 || r.rule.allowsTable(root) {
+		counts := findTableResult(result, root)
+		if counts.Inserted == 0 || r.rule.isSeriesPart || r.rule.allowsTable(root) || slices.Contains(r.intactOIDs, root.OID) {
 			continue
 		}
-		counts := findTableResult(result, root)
+		rehearsed := r.rule.Baseline.findTable(root)
 		deletedCount := counts.Deleted - r.comparison.unrehearsedDeleteCounts[root.OID]
-		if counts.Inserted > 0 && deletedCount < rehearsed.RebuiltRowCount {
-			return &model.Refusal{
-				Reason: model.ReasonOverwrite, Table: root.QualifiedName,
-				Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and without a unique key its inserts may restore a row that someone has deleted since",
-					deletedCount, rehearsed.RebuiltRowCount, root.QualifiedName),
-				Hint: fmt.Sprintf("Submit it again to review the current rows. To land it regardless, add `%s`.", FormatDirective(root.QualifiedName, "")),
-			}
+		if rehearsed != nil && deletedCount < rehearsed.RebuiltRowCount {
+			tables = append(tables, rebuiltTable{root, rehearsed, deletedCount})
+		}
+	}
+	return tables
+}
+
+// VerifyRebuiltTables lets [Recorder.CheckRebuiltTables] pass each table in which nobody has deleted or updated a row. testRemoval can be nil.
+func (r *Recorder) VerifyRebuiltTables(ctx context.Context, result model.Result, testRemoval RemovalTest) error {
+	for _, rebuilt := range r.listIncompleteRebuilds(result) {
+		isIntact, err := testRemoval.isIntact(ctx, rebuilt.root, rebuilt.rehearsed, rebuilt.root.ListColumnNames())
+		if err != nil {
+			return err
+		}
+		if isIntact {
+			r.intactOIDs = append(slices.Clip(r.intactOIDs), rebuilt.root.OID)
 		}
 	}
 	return nil
+}
+
+// CheckRebuiltTables returns a *model.Refusal if a landing with the counts in result inserts into a table, and lacks one of the rehearsal's deletes from it.
+func (r *Recorder) CheckRebuiltTables(result model.Result) error {
+	tables := r.listIncompleteRebuilds(result)
+	if len(tables) == 0 {
+		return nil
+	}
+	name := tables[0].root.QualifiedName
+	return &model.Refusal{
+		Reason: model.ReasonOverwrite, Table: name,
+		Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and without a unique key its inserts may restore a row that someone has deleted since",
+			tables[0].deletedCount, tables[0].rehearsed.RebuiltRowCount, name),
+		Hint: fmt.Sprintf("Submit it again to review the current rows. To land it regardless, add `%s`.", FormatDirective(name, "")),
+	}
 }

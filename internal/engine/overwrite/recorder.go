@@ -84,6 +84,9 @@ func (v versionIndex) removeRow(hash uint64) (changeIndex int, isFound bool) {
 
 // Recorder receives the writes of one execution, in batches.
 type Recorder struct {
+	// IsPartial is true if other recorders receive further writes of the same execution.
+	IsPartial bool
+
 	rule   *Rule
 	clock  Clock
 	seed   maphash.Seed
@@ -109,6 +112,8 @@ type Recorder struct {
 
 	builder    baselineBuilder
 	comparison comparison
+	// intactOIDs is the result of [Recorder.VerifyRebuiltTables].
+	intactOIDs []uint32
 }
 
 // NewRecorder returns a recorder for one execution. r must not change after the first write.

@@ -36,7 +36,7 @@ func (b Baseline) ListRisks() (risks []model.OverwriteRisk) {
 		for _, search := range b[name].Searches {
 			for _, column := range search.DirectiveColumns {
 				risk := model.OverwriteRisk{Table: name, Column: column, Directive: FormatDirective(name, column)}
-				if search.canRefuse() && !search.IsHidden && !slices.Contains(risks, risk) {
+				if search.canRefuse() && !search.IsHidden && column != "" && !slices.Contains(risks, risk) {
 					risks = append(risks, risk)
 				}
 			}

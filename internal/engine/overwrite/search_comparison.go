@@ -40,7 +40,8 @@ func (r *Rule) bindSearches(root *catalog.Table) (searches []*boundSearch) {
 	}
 	for index := range rehearsed {
 		bound, format := r.bindSearch(root, &rehearsed[index])
-		if format != bound.Format {
+		hasDroppedColumn := slices.ContainsFunc(bound.ListedRows.ListColumns(), func(name string) bool { return root.FindColumn(name) < 0 })
+		if format != bound.Format || hasDroppedColumn {
 			bound, _ = r.bindSearch(root, r.newSearchBaseline(root, bound.Search))
 		}
 		if bound.canRefuse() && !r.allowsColumns(root, bound.DirectiveColumns) {
@@ -104,12 +105,13 @@ func (r *Recorder) recordOwnSearchedRow(root *table, row []value) {
 func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row []value) {
 	state := r.comparison.searches
 	for _, search := range root.searches {
-		insert := searchedPair{search, search.hashRow(row, search.insertColumns)}
+		insert := searchedPair{search, search.hashInsert(row, r.clock)}
 		hasListedRows := len(insert.listRows()) > 0
 		if !hasListedRows && search.CoveredGroups.IsAll() || matchesAll(search.DirectiveColumns, func(name string) bool { return r.rule.hasDirective(leaf, name) }) {
 			continue
 		}
-		if state.insertCounts[insert] < search.InsertHashes.selectPairs(insert.pair[:]).countPairs() {
+		isComparable := !r.IsPartial || !search.OmitsGeneratedKeys
+		if isComparable && state.insertCounts[insert] < search.InsertHashes.selectPairs(insert.pair[:]).countPairs() {
 			state.insertCounts[insert]++
 			continue
 		}

@@ -63,8 +63,10 @@ type SearchBaseline struct {
 	ListedRows    filter.Filter `json:"listed_rows,omitzero"`
 	CoveredGroups filter.Filter `json:"covered_groups,omitzero"`
 	RowHashes     hashPairList  `json:"row_hashes,omitempty"`
-	// InsertHashes has the group and the InsertColumns of each row that the rehearsal inserted.
+	// InsertHashes has the group and the InsertColumns of each row that the rehearsal inserted, unless that group is known to have been empty.
 	InsertHashes hashPairList `json:"insert_hashes,omitempty"`
+	// OmitsGeneratedKeys is true if InsertColumns lacks a searched column, so that only the number of equal inserts is evidence.
+	OmitsGeneratedKeys bool `json:"omits_generated_keys,omitempty"`
 	// Maximum, unless it is empty, is the canonical form of the greatest value of MaximumColumn in the rows that RowHashes lacks.
 	MaximumColumn string `json:"maximum_column,omitempty"`
 	Maximum       string `json:"maximum,omitempty"`
@@ -152,6 +154,17 @@ func (s *boundSearch) hashRow(row []value, columns []column) hashPair {
 		}
 	}
 	return newHashPair(groupHash, xxhash.Sum64(encoded))
+}
+
+// hashInsert is hashRow for s.insertColumns. It is the same for the current time of any execution, also with an offset.
+func (s *boundSearch) hashInsert(row []value, clock Clock) hashPair {
+	timeless := slices.Clone(row)
+	for _, hashed := range s.insertColumns {
+		if !slices.Contains(s.GroupColumns, hashed.name) {
+			timeless[hashed.index].text = clock.removeCurrentTime(row[hashed.index], hashed.kind)
+		}
+	}
+	return s.hashRow(timeless, s.insertColumns)
 }
 
 // listRowHashes returns the hashes of the rows that meet condition, and that the transaction has not written. It returns false if scanner cannot list them cheaply.
@@ -243,10 +256,8 @@ func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBase
 		isGrouped := hasKnownEquality && slices.Contains(search.EquatedColumns, name)
 		isTested := isGrouped || slices.Contains(search.TestedColumns, name)
 		isUsed := isTested || slices.Contains(search.UsedColumns, name)
-		kind := getValueKind(definition)
 		// Another execution gives the same insert another value in such a column.
-		isVolatile := slices.Contains(inserts.GeneratedColumns, name) || kind == kindTimestamp || kind == kindTimestampWithZone ||
-			r.Analysis.HasHiddenWrites && definition.HasDefault && slices.Contains(root.Key, name)
+		isVolatile := slices.Contains(inserts.GeneratedColumns, name) || r.Analysis.HasHiddenWrites && definition.HasDefault && slices.Contains(root.Key, name)
 		if isGrouped {
 			described.GroupColumns = append(described.GroupColumns, name)
 		}
@@ -297,7 +308,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	if err != nil {
 		return *described, err
 	}
-	oldPairs, err := bound.hashVersions(root, written.old, described.ListedRows, bound.rowColumns)
+	oldPairs, err := hashVersions(root, written.old, described.ListedRows, func(row []value) hashPair { return bound.hashRow(row, bound.rowColumns) })
 	if err != nil {
 		return *described, err
 	}
@@ -314,13 +325,16 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	}
 	if err == nil && !isVerifiable { // No query could pass an insert that differs only by a generated key.
 		described.InsertColumns, err = omitGeneratedKeys(root, described.InsertColumns, written.inserted, keys.generatedKeys)
+		described.OmitsGeneratedKeys = len(described.InsertColumns) < len(bound.insertColumns)
 		bound, described.Format = r.rule.bindSearch(root.Table, described)
 	}
 	if err != nil {
 		return *described, err
 	}
-	insertPairs, err := bound.hashVersions(root, written.inserted, filter.All(), bound.insertColumns)
-	described.InsertHashes = newHashPairList(insertPairs)
+	insertPairs, err := hashVersions(root, written.inserted, filter.All(), func(row []value) hashPair { return bound.hashInsert(row, r.clock) })
+	described.InsertHashes = newHashPairList(slices.DeleteFunc(insertPairs, func(pair hashPair) bool {
+		return described.CoveredGroups.IsAll() && len(described.RowHashes.selectPairs(pair[:keyHashBytes])) == 0
+	}))
 	if err == nil && !described.CoveredGroups.IsAll() && !written.isTruncated {
 		err = bound.setMaximum(ctx, keys)
 	}
@@ -365,7 +379,7 @@ func omitGeneratedKeys(root *table, names []string, inserted []version, generate
 }
 
 // hashVersions returns the result of hashRow for each of versions that can match rows.
-func (s *boundSearch) hashVersions(root *table, versions []version, rows filter.Filter, columns []column) (pairs []hashPair, err error) {
+func hashVersions(root *table, versions []version, rows filter.Filter, hashRow func([]value) hashPair) (pairs []hashPair, err error) {
 	matchValues := bindFilter(rows, root.ListColumnNames())
 	for _, current := range versions {
 		row, err := root.parseVersion(current)
@@ -373,7 +387,7 @@ func (s *boundSearch) hashVersions(root *table, versions []version, rows filter.
 			return nil, err
 		}
 		if matchValues(row) != filter.False {
-			pairs = append(pairs, s.hashRow(row, columns))
+			pairs = append(pairs, hashRow(row))
 		}
 	}
 	return pairs, nil

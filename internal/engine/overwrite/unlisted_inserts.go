@@ -13,6 +13,15 @@ import (
 // RemovalTest returns false only if no commit since the first rehearsal has deleted a row of table, or changed it in one of columnNames.
 type RemovalTest func(ctx context.Context, table footprint.Table, columnNames []string) (mayHaveRemoval bool, err error)
 
+// isIntact negates the result of t for root. It returns false if t or rehearsed is nil.
+func (t RemovalTest) isIntact(ctx context.Context, root *catalog.Table, rehearsed *TableBaseline, columnNames []string) (bool, error) {
+	if t == nil || rehearsed == nil || rehearsed.FeedTable == nil || rehearsed.OID != root.OID {
+		return false, nil
+	}
+	mayHaveRemoval, err := t(ctx, *rehearsed.FeedTable, columnNames)
+	return err == nil && !mayHaveRemoval, err
+}
+
 // unlistedRows identifies the arguments of a RemovalTest.
 type unlistedRows struct {
 	rootOID    uint32
@@ -68,19 +77,16 @@ func (r *Recorder) HasUnverifiedInserts() bool {
 // that made the inserts, or sees none of its writes. testRemoval can be nil. It uses neither unless an insert needs that.
 func (r *Recorder) VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval RemovalTest) error {
 	err := r.verifySearchedRows(ctx, querier)
-	if err != nil || testRemoval == nil {
+	if err != nil {
 		return err
 	}
 	for rows, inserts := range r.comparison.unlistedInserts {
-		rehearsed := inserts.violations[0].table.rehearsed
-		if rehearsed == nil || rehearsed.FeedTable == nil || rehearsed.OID != rows.rootOID {
-			continue
-		}
-		mayHaveRemoval, err := testRemoval(ctx, *rehearsed.FeedTable, inserts.columnNames)
+		root := inserts.violations[0].table
+		isIntact, err := testRemoval.isIntact(ctx, root.Table, root.rehearsed, inserts.columnNames)
 		if err != nil {
 			return err
 		}
-		if !mayHaveRemoval {
+		if isIntact {
 			delete(r.comparison.unlistedInserts, rows)
 			r.comparison.summary = nil
 		}

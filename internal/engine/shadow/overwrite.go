@@ -119,6 +119,7 @@ func (b *stagingBatch) queueOverwriteRule(s *script) {
 	}
 	b.Queue(sql).Query(func(rows pgx.Rows) error {
 		recorder := b.job.program.Overwrites.NewRecorder()
+		recorder.IsPartial = true
 		err := recorder.RecordBatch(clock, func(record func(overwrite.Write) error) error {
 			var write overwrite.Write
 			var tableOID uint32

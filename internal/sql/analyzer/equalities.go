@@ -17,27 +17,42 @@ import (
 // maxIdentityBytes limits [column.identity], whose length can double with each subquery.
 const maxIdentityBytes = 512
 
-// equality says that a column has the value with this [column.identity], apart from its case.
+// The identity of a call of lower or upper is that of its argument, after one of these prefixes.
+const (
+	lowerPrefix = "lower:"
+	upperPrefix = "upper:"
+)
+
+// equality says that a column has the value with this [column.identity].
 type equality struct {
 	columnName string
 	identity   string
+	// ignoresCase is true if that holds only for lower() or upper() of the column.
+	ignoresCase bool
 }
 
 func (a *access) addEquality(columnName, identity string) {
-	if identity != "" {
-		a.equalities = append(a.equalities, equality{columnName, identity})
-	}
+	a.equalities = append(a.equalities, equality{columnName: columnName, identity: identity})
 }
 
-// listEquatedColumns returns the sorted columns that the scan equates with the values of each of inserts that it has an equality with.
-func (a *access) listEquatedColumns(inserts []*write) (columns []string) {
+func trimCasePrefix(identity string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(identity, lowerPrefix), upperPrefix)
+}
+
+// listEquatedColumns returns the sorted columns that the scan equates with the values of each of inserts that it has
+// an equality with. caseInsensitiveColumns has those in which the case can differ.
+func (a *access) listEquatedColumns(inserts []*write) (columns, caseInsensitiveColumns []string) {
 	isFirst := true
 	for _, insert := range inserts {
 		var names []string
 		for _, current := range a.equalities {
 			inserted := insert.insertedValues[current.columnName]
-			if inserted != nil && inserted.identity == current.identity {
-				names = sliceset.Add(names, current.columnName)
+			if inserted == nil || current.identity == "" || trimCasePrefix(inserted.identity) != trimCasePrefix(current.identity) {
+				continue
+			}
+			names = sliceset.Add(names, current.columnName)
+			if current.ignoresCase || inserted.identity != current.identity {
+				caseInsensitiveColumns = sliceset.Add(caseInsensitiveColumns, current.columnName)
 			}
 		}
 		if len(names) > 0 && isFirst {
@@ -48,7 +63,7 @@ func (a *access) listEquatedColumns(inserts []*write) (columns []string) {
 		}
 	}
 	slices.Sort(columns)
-	return columns
+	return columns, caseInsensitiveColumns
 }
 
 // recordEqualities takes a conjunct, or nil. restricted has the columns whose rows it can reject.
@@ -60,13 +75,14 @@ func (a *analyzer) recordEqualities(comparison *pg.A_Expr, restricted []*column,
 	right := listRowFields(comparison.Rexpr)
 	for index := 0; len(left) == len(right) && index < len(left); index++ {
 		for _, pair := range [][2]*pg.Node{{left[index], right[index]}, {right[index], left[index]}} {
-			reference := a.removeCaseConversion(pair[0]).GetColumnRef()
+			prefix, argument := a.cutCaseConversion(pair[0])
+			reference := argument.GetColumnRef()
 			if reference == nil {
 				continue
 			}
 			tested := env.scope.resolve(reference)
 			if tested.isPushable && slices.Contains(restricted, tested) {
-				tested.access.addEquality(tested.attribute.Name, a.identifyValue(pair[1], env))
+				tested.access.equalities = append(tested.access.equalities, equality{tested.attribute.Name, a.identifyValue(pair[1], env), prefix != ""})
 			}
 		}
 	}
@@ -107,14 +123,14 @@ func listRowFields(node *pg.Node) []*pg.Node {
 	return fields
 }
 
-// removeCaseConversion returns the argument of a call of lower or upper, or else node.
-func (a *analyzer) removeCaseConversion(node *pg.Node) *pg.Node {
+// cutCaseConversion returns the prefix of the identity and the argument of a call of lower or upper, or else "" and node.
+func (a *analyzer) cutCaseConversion(node *pg.Node) (prefix string, argument *pg.Node) {
 	call := node.GetFuncCall()
 	_, name := syntax.SplitName(call.GetFuncname())
 	if (name == "lower" || name == "upper") && len(call.Args) == 1 && a.isBuiltinCall(call) {
-		return call.Args[0]
+		return name + ":", call.Args[0]
 	}
-	return node
+	return "", node
 }
 
 // identifyValue returns [column.identity] for an expression of columns, constants, casts and operators.
@@ -133,8 +149,12 @@ func (a *analyzer) identifyValue(node *pg.Node, env environment) string {
 		name = fmt.Sprintf("%d%q", expression.Kind, syntax.GetNames(expression.Name))
 		operands = []*pg.Node{expression.Lexpr, expression.Rexpr}
 	case *pg.FuncCall:
-		if argument := a.removeCaseConversion(node); argument != node {
-			return a.identifyValue(argument, env)
+		if prefix, argument := a.cutCaseConversion(node); prefix != "" {
+			identity := a.identifyValue(argument, env)
+			if identity == "" {
+				return ""
+			}
+			return prefix + trimCasePrefix(identity)
 		}
 		if a.canCall(expression, func(function *functionDefinition) bool {
 			return !function.IsBuiltin || function.Volatility == "v" || function.IsAggregate

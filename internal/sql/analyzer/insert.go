@@ -12,19 +12,20 @@ import (
 func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *relation {
 	env = a.enterLevel(statement.WithClause, env)
 	source := &relation{}
+	accessCount := len(a.accesses)
 	if statement.SelectStmt != nil {
-		accessCount := len(a.accesses)
 		source = a.analyzeStatement(statement.SelectStmt, env)
-		a.markInsertSource(statement.SelectStmt.GetSelectStmt(), source, accessCount)
 		source.markAll()
 	}
 	listedRowCount := len(statement.SelectStmt.GetSelectStmt().GetValuesLists())
 	source.isShortList = statement.SelectStmt == nil || listedRowCount > 0 && listedRowCount <= maxShortListRows
 	source.isRepeatable = a.isRepeatableSource(statement, env)
+	sourceAccesses := a.accesses[accessCount:]
 	target := a.openTarget(statement.Relation, env)
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
 	if target.base != nil {
+		a.markInsertSource(statement.SelectStmt.GetSelectStmt(), source, sourceAccesses, target.base.table)
 		// A view's condition does not limit the rows that an insert can collide with.
 		if target.base.conjuncts, target.base.kind = nil, accessNone; conflict != nil {
 			target.base.kind = accessScan

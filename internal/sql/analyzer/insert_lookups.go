@@ -42,9 +42,9 @@ func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env e
 	}
 }
 
-// markInsertSource takes the source of an insert, whose accesses begin at firstIndex. It sets decidesNoInsert for the tables
-// of its FROM clause and of the subqueries that are its values, because fewer rows there give no further row. With HAVING they can, in the same group.
-func (a *analyzer) markInsertSource(source *pg.SelectStmt, output *relation, firstIndex int) {
+// markInsertSource takes the source of an insert into target, and its accesses. It sets decidesNoInsert for the scans of target
+// in its FROM clause and in the subqueries that are its values, because fewer rows there give no further row. With HAVING they can, in the same group.
+func (a *analyzer) markInsertSource(source *pg.SelectStmt, output *relation, accesses []*access, target *tableDefinition) {
 	isAggregate := func(node any) bool {
 		call, isCall := node.(*pg.FuncCall)
 		return isCall && a.canCall(call, func(function *functionDefinition) bool { return function.IsAggregate })
@@ -64,8 +64,8 @@ func (a *analyzer) markInsertSource(source *pg.SelectStmt, output *relation, fir
 	if source.GetHavingClause() == nil && !hasAggregateArgument {
 		names = append(names, fromNames...)
 	}
-	for _, current := range a.accesses[firstIndex:] {
-		current.decidesNoInsert = current.decidesNoInsert || slices.Contains(names, current.location.Name)
+	for _, current := range accesses {
+		current.decidesNoInsert = current.decidesNoInsert || current.table.RootOID == target.RootOID && slices.Contains(names, current.location.Name)
 	}
 	for _, value := range output.columns {
 		if value.access != nil && !value.isStored && slices.Contains(fromNames, value.access.location.Name) {
@@ -124,8 +124,9 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 		if scan.isArbiter || scan.decidesNoInsert {
 			continue
 		}
-		columns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
-		if !slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(columns, key) }) {
+		columns, caseInsensitiveColumns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
+		exactColumns := sliceset.Subtract(columns, caseInsensitiveColumns)
+		if !slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(exactColumns, key) }) {
 			inserts.Searches = addSearch(inserts.Searches, scan, columns)
 		}
 	}
