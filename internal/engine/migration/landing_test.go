@@ -281,7 +281,7 @@ func TestStepIsRefusedForAChangeWhileItWaits(t *testing.T) {
 			go func() { landed <- f.lander.Land(t.Context(), request) }()
 			f.waitForLockRequest()
 			pgtest.Execute(t, reader, readerSQL+`; COMMIT`)
-			requireRefusal(t, <-landed, model.ReasonDrift)
+			_ = requireRefusal(t, <-landed, model.ReasonDrift)
 		})
 	}
 }
