@@ -162,7 +162,7 @@ None was traced to the table outside the change feed. That release retries only 
 | [Handlers are declined](bugs/handlers-catch-staging-errors.md) | 31 | The rows differ. |
 | [A failed fence's results are discarded](bugs/failed-fence-leaves-stale-results.md) | 55 | The effects differ. |
 | [The mirror's identifiers are not adopted](bugs/mirror-sends-unlanded-identifiers.md) | None in 96. With the added write, 15 (seed 7101) | The effects name other rows than have landed. |
-| [A second insert has its own lookups](bugs/repair-misses-trigger-queries.md) | **None** in 96, or in two runs of four minutes with the added write | Only `TestRepairFollowsTheQueriesOfInsertTriggers` covers it. |
+| [A second insert has its own lookups](bugs/repair-misses-trigger-queries.md) | **None** in 96, or in two runs of four minutes with the added write | The next section's grammar finds it. |
 | A skipped row is found through its origin | 32 | The rows differ. |
 | [No published row is withdrawn](bugs/withdrawn-inserts.md) | 1 | A subscriber gets other inserts. |
 | [The rewrite needs no privilege of the owner](bugs/rewrite-stalls-or-skips-rows.md) | 3 | The rewrite does not end. |
@@ -172,6 +172,27 @@ The two misses led to two added writes: one under the mirror before the last rou
 The check for a polling consumer is new too. The rewrite's other fixes, for later constraints, key types and detached partitions, are outside the grammar.
 
 The test program installs pgland's SQL itself. With `-differential.executable` from other sources, the server waits for `pgland init`, and the test hangs without a message.
+
+## Writes that observe each other
+
+An independent model tester found 18 wrong results in which the rehearsed rows hid an order. `TestOrderedWritesEqualPlainSQL` has one bill for each wallet at the rehearsal, and a second one after the staging.
+
+It ran on the release before those fixes, with the second insert's lookups reverted too. Of 36 cases from seed 1, each run alone, 22 differed:
+
+| Family | Cases that differed |
+| --- | --- |
+| A chain of triggers, also in a batch loop | 2 of 12 |
+| The last of several trigger updates | 3 of 3 |
+| Cascades | 4 of 6 |
+| One counter trigger for two statements | 3 of 3 |
+| A second insert's lookups | 3 of 3 |
+| A loop's `STABLE` function | 1 of 3 |
+| An upsert or a `MERGE` | 6 of 6 |
+
+Two first versions missed bugs. The calibration removed a statement that inserts no row at the rehearsal, which is what hides the repeated counter. And a trigger that ends in `RETURN coalesce(NEW, OLD)` can assign
+any column, so its lookup is total, and the restart hid the missing one. Why the application grammar misses that bug was not established.
+
+The grammar has no clock readings, sequences or staged times, which the comparison with plain SQL exempts. Only tests of package shadow cover those.
 
 ## Cost
 

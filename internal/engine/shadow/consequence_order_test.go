@@ -8,7 +8,7 @@ import (
 )
 
 func formatRowTrigger(name, event, body string) string {
-	return fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN coalesce(NEW, OLD); END$$;
+	return fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN NEW; END$$;
 		CREATE TRIGGER %[1]s %[3]s FOR EACH ROW EXECUTE FUNCTION %[1]s();`, name, body, event)
 }
 

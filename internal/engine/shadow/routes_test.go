@@ -116,3 +116,16 @@ func TestWriteWithoutARouteDoesNotRestartStaging(t *testing.T) {
 		})
 	}
 }
+
+// This is expected to fail: the route evaluates the join's expression for a row that the statement excludes.
+func TestJoinExpressionOfAnExcludedRowDoesNotRestartStaging(t *testing.T) {
+	f := startScenario(t, scenario{schema: `CREATE TABLE users (id bigint PRIMARY KEY, name text); INSERT INTO users SELECT i, 'user' || i FROM generate_series(1, 200) i;
+		CREATE TABLE events (id int PRIMARY KEY, kind text, payload jsonb, user_name text);
+		INSERT INTO events SELECT i, 'user', jsonb_build_object('id', i) FROM generate_series(1, 200) i; INSERT INTO events VALUES (0, 'file', '{"id": "a"}');`})
+	current := f.stage(f.submit(`UPDATE events SET user_name = name FROM users WHERE kind = 'user' AND users.id = (payload ->> 'id')::bigint`))
+	f.write(`UPDATE users SET name = 'renamed' WHERE id = 7`)
+	f.requireLanded(current)
+	require.Equal(t, "renamed", f.queryText(`SELECT user_name FROM events WHERE id = 7`))
+	require.Equal(t, "2", f.queryText(`SELECT last_job_id FROM pgland_shadow.counter`))
+	t.Skip("expected failure: staging started again")
+}

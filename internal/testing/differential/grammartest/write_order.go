@@ -49,7 +49,7 @@ const (
 )
 
 func (g *generator) generateWriteOrderCase(change writeOrderChange) Case {
-	generated := Case{PlanSeed: g.random.Uint64(), Setup: []string{writeOrderTablesSQL + change.schema + `ANALYZE users, wallets, rates, bills, refunds, postings, history`}}
+	generated := Case{PlanSeed: g.random.Uint64(), KeepsEmptyWrites: true, Setup: []string{writeOrderTablesSQL + change.schema + `ANALYZE users, wallets, rates, bills, refunds, postings, history`}}
 	for _, name := range append([]string{"wallets", "bills", "users", "rates"}, change.tableNames...) {
 		generated.Overwrites = append(generated.Overwrites, ColumnName{"public." + name, "*"})
 	}
@@ -67,7 +67,7 @@ func formatRowTrigger(name, event, body string) string {
 	if body == "" {
 		return ""
 	}
-	return fmt.Sprintf("CREATE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %[3]s RETURN coalesce(NEW, OLD); END$$;\n"+
+	return fmt.Sprintf("CREATE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %[3]s RETURN NEW; END$$;\n"+
 		"CREATE TRIGGER %[1]s %[2]s FOR EACH ROW EXECUTE FUNCTION %[1]s();\n", name, event, body)
 }
 
