@@ -4,7 +4,7 @@
 
 **Cause.** Only the keys of the batch table were watched. The change feed lacks the old value of a column that is not in the replica identity.
 
-**Fix.** Before its first part, a series stores the primary key and the parent of each row of a table that it updates or deletes from by the key, and the leader keeps them in a map.
+**Fix.** Before its first part, a series stores the primary key and the parent of each row of a table that it updates, deletes from or joins by the key, and the leader keeps them in a map.
 The map supplies the old parent of each update in the feed, so the move is judged like that of a key. Each part first appends the feed's changes to the stored list, which precedes its commit in the WAL.
 After an interruption the leader loads the list and reads the table again. A table whose rows cannot be identified stops the series at any update.
 

@@ -281,7 +281,7 @@ func TestStepIsRefusedForAChangeWhileItWaits(t *testing.T) {
 			go func() { landed <- f.lander.Land(t.Context(), request) }()
 			f.waitForLockRequest()
 			pgtest.Execute(t, reader, readerSQL+`; COMMIT`)
-			_ = requireRefusal(t, <-landed, model.ReasonDrift)
+			require.Contains(t, requireRefusal(t, <-landed, model.ReasonDrift).Message, "plans")
 		})
 	}
 }

@@ -73,7 +73,7 @@ func (l listDefinition) getSignedKey() Key {
 	return Key{Table: l.Table, Columns: slices.Concat(l.KeyColumns, l.Identity), Signature: l.Signature}
 }
 
-// defineLists returns the batch table's lists, and then those of the tables that the file updates or deletes from by the key.
+// defineLists returns the batch table's lists, and then those of the tables that the file updates, deletes from or joins by the key.
 func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (definitions []listDefinition, err error) {
 	addLists := func(definition listDefinition, scripts []string) {
 		for _, definition.Script = range scripts {
@@ -91,21 +91,31 @@ func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (defin
 	}
 	for _, oid := range slices.Sorted(maps.Keys(usesByOID)) {
 		uses := usesByOID[oid]
-		if uses.target == nil || uses.keyColumns == nil {
+		isChanged := uses.target != nil && uses.keyColumns != nil
+		table := uses.target
+		keyColumns := uses.keyColumns
+		if !isChanged {
+			table = uses.joined
+			keyColumns = uses.joinedColumns
+		}
+		if table == nil {
 			continue
 		}
 		scripts := []string{""}
-		if uses.target.HasRowSecurity {
-			scripts, err = d.listStatementScripts()
+		if table.HasRowSecurity {
+			scripts, err = d.listStatementScripts(table)
 			if err != nil {
 				return nil, err
 			}
 		}
-		definition, err := d.defineJoinedList(ctx, connection, uses, scripts)
+		definition, err := d.defineJoinedList(ctx, connection, table, keyColumns, scripts)
 		if err != nil {
 			return nil, err
 		}
-		addLists(definition, scripts)
+		// The other kinds would stop the series at ordinary writes to a table that it only reads.
+		if isChanged || definition.Kind == listParents {
+			addLists(definition, scripts)
+		}
 	}
 	return definitions, nil
 }
@@ -120,15 +130,14 @@ func (d *Division) hasObservableIdentity(table *catalog.Table, keyColumns []stri
 		canObserveKey(d.tables, table) && !slices.ContainsFunc(keyColumns, isGenerated)
 }
 
-func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, uses tableUses, scripts []string) (listDefinition, error) {
-	table := uses.target
-	definition := listDefinition{Kind: listNothing, Table: table.QualifiedName, KeyColumns: uses.keyColumns, Identity: uses.keyColumns, HasRowSecurity: table.HasRowSecurity}
+func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, table *catalog.Table, keyColumns, scripts []string) (listDefinition, error) {
+	definition := listDefinition{Kind: listNothing, Table: table.QualifiedName, KeyColumns: keyColumns, Identity: keyColumns, HasRowSecurity: table.HasRowSecurity}
 	var canReadTable, canReadKeys bool
 	err := connection.QueryRow(ctx, `SELECT pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT'),
 		pg_catalog.bool_and(pg_catalog.has_column_privilege($1::pg_catalog.oid, name, 'SELECT')) FROM pg_catalog.unnest($2::pg_catalog.text[]) name`,
-		table.OID, slices.Concat(table.Key, uses.keyColumns)).Scan(&canReadTable, &canReadKeys)
-	hasIdentity := canReadKeys && d.hasObservableIdentity(table, uses.keyColumns)
-	includesKey := sliceset.ContainsAll(table.Key, uses.keyColumns)
+		table.OID, slices.Concat(table.Key, keyColumns)).Scan(&canReadTable, &canReadKeys)
+	hasIdentity := canReadKeys && d.hasObservableIdentity(table, keyColumns)
+	includesKey := sliceset.ContainsAll(table.Key, keyColumns)
 	for index := 0; err == nil && hasIdentity && !includesKey && index < len(scripts); index++ {
 		err = readWithScript(ctx, connection, scripts[index], func() error {
 			return connection.QueryRow(ctx, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM %s OFFSET %d)`, table.QualifiedName, maxParentCount)).Scan(&hasIdentity)

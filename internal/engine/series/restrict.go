@@ -41,8 +41,10 @@ type restriction struct {
 	// restrictedReferences has the references that are divided FROM items, or that read no row.
 	restrictedReferences map[*pg.RangeVar]bool
 	// referenceKeys has, for a reference to another table, the columns that equal the key in each row that it uses.
-	referenceKeys  map[*pg.RangeVar][]string
-	dividedQueries map[*pg.SelectStmt]bool
+	referenceKeys map[*pg.RangeVar][]string
+	// joinedReferences has the items of divided FROM clauses.
+	joinedReferences map[*pg.RangeVar]bool
+	dividedQueries   map[*pg.SelectStmt]bool
 	// uses is by the OID of the root table.
 	uses map[uint32]tableUses
 	// isSorted is true if a divided query of the current step has an order other than that of the parts.
@@ -62,6 +64,7 @@ func newRestriction(division *Division, keyRange KeyRange) *restriction {
 	return &restriction{
 		Division: division, keyRange: keyRange, temporaryTables: map[string]relation{}, restrictedReferences: map[*pg.RangeVar]bool{},
 		referenceKeys: map[*pg.RangeVar][]string{}, uses: map[uint32]tableUses{}, dividedQueries: map[*pg.SelectStmt]bool{},
+		joinedReferences: map[*pg.RangeVar]bool{},
 	}
 }
 

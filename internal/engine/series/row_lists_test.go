@@ -183,3 +183,46 @@ func runRandomSeries(f *guardFixture, random *rand.Rand, hasMoves bool) (history
 	}
 	return history, err
 }
+
+// The file writes one row for each card. A subquery instead computes a value of the account from its present cards.
+func TestMoveOfAJoinedRowThatIsOnlyRead(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY, card_count int); CREATE TABLE refunds (card_id int);
+		CREATE TABLE cards (id int PRIMARY KEY, account_id int);
+		INSERT INTO accounts SELECT generate_series(1, 9); INSERT INTO cards SELECT id, id FROM accounts`)
+	for sql, isStopped := range map[string]bool{
+		`INSERT INTO refunds SELECT c.id FROM accounts a JOIN cards c ON c.account_id = a.id`:          true,
+		`INSERT INTO refunds SELECT c.id FROM accounts a LEFT JOIN cards c ON c.account_id = a.id`:     true,
+		`INSERT INTO refunds SELECT id FROM cards WHERE account_id IN (SELECT id FROM accounts)`:       true,
+		`UPDATE accounts SET card_count = (SELECT count(*) FROM cards WHERE account_id = accounts.id)`: false,
+	} {
+		f.commit(`UPDATE cards SET account_id = id`)
+		f.startSeries(batchAccounts + sql)
+		require.NoError(t, f.landPart(3))
+		f.commit(`UPDATE cards SET account_id = 8 WHERE id = 1`)
+		if err := f.landPart(9); isStopped {
+			requireDrift(t, err, sql)
+		} else {
+			require.NoError(t, err, sql)
+		}
+	}
+}
+
+func TestJoinedRowsAreListedWithTheFilesSettingsAndPrivileges(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 9);
+		CREATE TABLE cards (id int PRIMARY KEY, account_id int, tenant int DEFAULT 1, points int); INSERT INTO cards SELECT id, id FROM accounts;
+		CREATE TABLE notes (id int PRIMARY KEY, account_id int, body text); INSERT INTO notes SELECT id, id FROM accounts;
+		ALTER TABLE cards ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON cards USING (tenant = current_setting('app.tenant')::int);
+		REVOKE SELECT ON notes FROM app; GRANT SELECT (account_id) ON notes TO app`)
+	f.startSeries(batchAccounts + `CREATE TEMP TABLE input (id int) ON COMMIT DROP; SET LOCAL app.tenant = 1; UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
+	require.NoError(t, f.landPart(3))
+	require.NoError(t, f.replaceLeader(`SET LOCAL app.tenant = 1; UPDATE cards SET account_id = 8 WHERE id = 1`))
+	err := f.landPart(9)
+	requireDrift(t, err)
+	require.NotContains(t, err.Error(), "account_id=")
+
+	f.startSeries(batchAccounts + `UPDATE notes SET body = '' FROM accounts WHERE accounts.id = account_id`)
+	require.NoError(t, f.landPart(3))
+	require.ErrorContains(t, f.replaceLeader(), "cannot read enough")
+}

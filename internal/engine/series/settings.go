@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/proposal"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -56,8 +57,13 @@ func (d *Division) listSettingScripts() (scripts []string, err error) {
 	return slices.Compact(scripts), nil
 }
 
-// listStatementScripts is listSettingScripts for another table, which the file updates or deletes from.
-func (d *Division) listStatementScripts() (scripts []string, err error) {
+// listStatementScripts is listSettingScripts for another table. Each script precedes a statement that can name table.
+func (d *Division) listStatementScripts(table *catalog.Table) (scripts []string, err error) {
+	isReference := func(node any) bool {
+		reference, _ := node.(*pg.RangeVar)
+		named := d.tables.FindTable(reference.GetSchemaname(), reference.GetRelname())
+		return named != nil && named.RootOID == table.RootOID
+	}
 	var script strings.Builder
 	for _, statement := range d.file.Statements {
 		parsed, err := syntax.Parse(statement.SQL)
@@ -66,19 +72,11 @@ func (d *Division) listStatementScripts() (scripts []string, err error) {
 			return nil, err
 		case parsed[0].Node.GetVariableSetStmt() != nil:
 			script.WriteString(statement.SQL + "\n;")
-		case syntax.Contains(parsed[0].Node, isUpdateOrDelete):
+		case syntax.Contains(parsed[0].Node, isReference):
 			scripts = append(scripts, script.String())
 		}
 	}
 	return slices.Compact(scripts), nil
-}
-
-func isUpdateOrDelete(node any) bool {
-	switch node.(type) {
-	case *pg.UpdateStmt, *pg.DeleteStmt:
-		return true
-	}
-	return false
 }
 
 // runWithSettings calls read after script and keyFormatSQL, in a read-only savepoint that it rolls back.

@@ -22,6 +22,9 @@ type tableUses struct {
 	isRead bool
 	// target is the table of the updates and deletes, or their root if they name several. It is nil without any.
 	target *catalog.Table
+	// joined is the table of the first reference that a divided FROM clause joins by the key, and joinedColumns has that key. Each of its rows gives a row of the result.
+	joined        *catalog.Table
+	joinedColumns []string
 	// keyColumns is nil unless all have the key in those columns.
 	keyColumns []string
 }
@@ -66,6 +69,10 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	uses.count++
 	uses.isWritten = uses.isWritten || write != nil
 	uses.isRead = uses.isRead || !isInsert
+	if uses.joined == nil && r.joinedReferences[reference] && r.canIdentifyPart(table, r.referenceKeys[reference]) {
+		uses.joined = table
+		uses.joinedColumns = r.referenceKeys[reference]
+	}
 	if write != nil && !isInsert && uses.target != table {
 		if uses.target != nil {
 			table = r.tables.GetRoot(table.OID)
@@ -111,6 +118,7 @@ func (r *restriction) recordReferenceKeys(from *fromClause, nodes []*pg.Node) {
 	syntax.Walk(nodes, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.RangeVar:
+			r.joinedReferences[node] = from.isDivided
 			if r.referenceKeys[node] == nil && from.tables[getAlias(node)] != nil {
 				r.referenceKeys[node] = from.findKeyColumns(getAlias(node))
 			}

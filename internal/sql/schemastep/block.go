@@ -281,14 +281,7 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 			return nil, err
 		}
 	}
-	// An insert observes the default of a new column too, so that commits with whatever else changes the result of a write.
-	if slices.ContainsFunc(steps, func(step Step) bool { return step.effect.kind >= effectDefault && !step.effect.isRename }) {
-		for index := range steps {
-			if slices.ContainsFunc(steps[index].effect.defaults, func(change defaultChange) bool { return !change.isDrop }) {
-				steps[index].effect.kind = max(steps[index].effect.kind, effectDefault)
-			}
-		}
-	}
+	addDefaultsToCore(steps)
 	for _, step := range steps {
 		if step.effect.kind == effectBehavior {
 			b.behaviorLine = cmp.Or(b.behaviorLine, step.Line)
@@ -327,6 +320,18 @@ func (b *Block) Arrange(steps []Step, after []Object) ([]Step, error) {
 	}
 	steps = b.combineColumnAdditions(steps)
 	return steps, b.checkColumnAdditions(steps)
+}
+
+// addDefaultsToCore makes the default of a new column, which an insert observes too, commit with whatever else changes the result of a write.
+func addDefaultsToCore(steps []Step) {
+	if !slices.ContainsFunc(steps, func(step Step) bool { return step.effect.kind >= effectDefault && !step.effect.isRename }) {
+		return
+	}
+	for index := range steps {
+		if slices.ContainsFunc(steps[index].effect.defaults, func(change defaultChange) bool { return !change.isDrop }) {
+			steps[index].effect.kind = max(steps[index].effect.kind, effectDefault)
+		}
+	}
 }
 
 // checkStep compares step with the block's earlier parts, from which a data change or a SET separates it.
