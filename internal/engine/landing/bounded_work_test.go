@@ -101,6 +101,20 @@ func TestFailedAttemptsDoNotExhaustASequence(t *testing.T) {
 	}
 }
 
+// A landing cannot tell customers' values from those that only its own attempts draw, which therefore replace them here.
+func TestSequenceThatTheRehearsalDidNotUseKeepsHalfOfItsValues(t *testing.T) {
+	f := newFixture(t, pauseSQL+`CREATE TABLE scripts AS SELECT 'SELECT FROM invoices' AS statement;
+		CREATE TABLE invoices (number int GENERATED ALWAYS AS IDENTITY (MAXVALUE 2000) PRIMARY KEY, account_id int)`)
+	current := f.lander.NewLanding(f.prepare(`DO $$ BEGIN EXECUTE (SELECT statement FROM scripts); END $$; SELECT pause()`))
+	f.write(`UPDATE scripts SET statement = 'INSERT INTO invoices (account_id) SELECT generate_series(1, 400)'; SELECT pg_advisory_lock(1)`)
+	_, err := current.Attempt(t.Context())
+	for errors.As(err, new(*landing.ContentionError)) {
+		_, err = current.Attempt(t.Context())
+	}
+	assert.Contains(t, requireRefusal(t, err, model.ReasonContention).Message, "invoices_number_seq")
+	assert.Equal(t, "1200", f.queryText(`pg_sequence_last_value('invoices_number_seq')`))
+}
+
 func TestSequenceOfAnotherSchemaWithTheSameNameIsNotLocked(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE invoices (number serial PRIMARY KEY); CREATE SCHEMA tenant; CREATE TABLE tenant.invoices (number serial PRIMARY KEY)`)
 	request := f.prepare(`INSERT INTO invoices DEFAULT VALUES`)

@@ -18,7 +18,12 @@ import (
 	"github.com/pgland/pgland/model"
 )
 
-const maxWastedShare = 0.01
+const (
+	maxWastedShare = 0.01
+	// maxUnusedWastedShare applies to a sequence that the rehearsal did not use. Its count most probably has only customers'
+	// values, but the landing can take another branch of the code. Failed attempts then leave half of the values.
+	maxUnusedWastedShare = 1
+)
 
 // sequenceBudget has the state of a landing's sequences, by name.
 type sequenceBudget struct {
@@ -71,10 +76,14 @@ func (l *Landing) measureSequences(ctx context.Context) error {
 	return nil
 }
 
-// findExceededSequence returns a sequence whose budget is exceeded, or "".
-func (b *sequenceBudget) findExceededSequence() string {
+// findExceededSequence returns a sequence whose budget is exceeded, or "". usedNames is Evidence.UsedSequences.
+func (b *sequenceBudget) findExceededSequence(usedNames []string) string {
 	for _, name := range slices.Sorted(maps.Keys(b.remainingCounts)) {
-		if b.wastedCounts[name] > 0 && float64(b.wastedCounts[name]) > maxWastedShare*float64(b.remainingCounts[name]) {
+		share := maxWastedShare
+		if usedNames != nil && !slices.Contains(usedNames, name) {
+			share = maxUnusedWastedShare
+		}
+		if b.wastedCounts[name] > 0 && float64(b.wastedCounts[name]) > share*float64(b.remainingCounts[name]) {
 			return name
 		}
 	}
@@ -85,7 +94,7 @@ func (b *sequenceBudget) findExceededSequence() string {
 func (l *Landing) checkSequenceBudget(ctx context.Context) error {
 	err := l.measureSequences(ctx)
 	budget := &l.sequenceBudget
-	name := budget.findExceededSequence()
+	name := budget.findExceededSequence(l.request.Evidence.UsedSequences)
 	if err != nil || name == "" {
 		return err
 	}
@@ -105,7 +114,7 @@ func (l *Landing) checkSequenceBudget(ctx context.Context) error {
 // hasSequenceBudget follows a failed try, and reports whether the transaction may start another.
 // With ranges it may not, because its claim would include the values of the failed one.
 func (l *Landing) hasSequenceBudget(ctx context.Context) bool {
-	return !l.sequenceBudget.needsRanges && l.measureSequences(ctx) == nil && l.sequenceBudget.findExceededSequence() == ""
+	return !l.sequenceBudget.needsRanges && l.measureSequences(ctx) == nil && l.sequenceBudget.findExceededSequence(l.request.Evidence.UsedSequences) == ""
 }
 
 // endSequenceUse follows an attempt that ended with err.

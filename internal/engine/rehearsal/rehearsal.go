@@ -58,6 +58,8 @@ type Evidence struct {
 	UpdatedKeys    []execution.UpdatedKeys `json:"updated_keys"`
 	WidestWrite    execution.WidestWrite   `json:"widest_write,omitzero"`
 	CapturedBytes  int64                   `json:"captured_bytes,omitempty"`
+	// UsedSequences names the sequences that opaque code has used. It is nil if they are unknown.
+	UsedSequences []string `json:"used_sequences"`
 	// ReadableTables names the accessed tables whose every row the role may see.
 	ReadableTables []string `json:"readable_tables"`
 	// Elapsed is the time from the request for a branch to the end of the rehearsal.
@@ -256,6 +258,11 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](cmp.Or(transaction.VerifyChecks(), program.VerifyTargets(outcome)))
 	if err := rehearsal.listTables(ctx, connection); err != nil {
 		return nil, err
+	}
+	if executed.IsOpaque {
+		if err := connection.QueryRow(ctx, `SELECT pgland.list_used_sequences()`).Scan(&rehearsal.Evidence.UsedSequences); err != nil {
+			return nil, err
+		}
 	}
 	if err := rehearsal.completeBaseline(ctx, connection); err != nil {
 		return nil, err

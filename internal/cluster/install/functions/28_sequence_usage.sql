@@ -2,7 +2,8 @@
 -- of all that fill a column of table_oids. A name that such a sequence has denotes no other one. It omits those that cycle. See internal/engine/landing/sequence_budget.go.
 CREATE OR REPLACE FUNCTION pgland.count_remaining_values(names text[], table_oids oid[], includes_columns boolean)
 RETURNS TABLE (sequence_name text, remaining_count numeric)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET lock_timeout = '1s'
+SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
   PERFORM pgland_shadow.require_service();
   RETURN QUERY
@@ -22,4 +23,10 @@ BEGIN
           LATERAL (SELECT CASE pg_basetype(atttypid) WHEN 'smallint'::regtype THEN 0x7fff WHEN 'integer'::regtype THEN 0x7fffffff END) limits (max_value)
         WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND (adrelid = ANY (table_oids) OR max_value >= pgland.get_sequence_position(definition)))) END - pgland.get_sequence_position(definition)) / seqincrement)
     FROM selected;
+END $$;
+
+-- Names the sequences that this transaction has used, as count_remaining_values does. Their locks outlast a rolled-back subtransaction.
+CREATE OR REPLACE FUNCTION pgland.list_used_sequences() RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT seqrelid::regclass::text FROM pg_lock_status() JOIN pg_sequence ON seqrelid = relation WHERE pid = pg_backend_pid());
 END $$;
