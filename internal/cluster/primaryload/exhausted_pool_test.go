@@ -149,3 +149,22 @@ func TestOccasionalFastDrainsShowNoHeadroom(t *testing.T) {
 		assert.Less(t, trials.score, requiredTrialScore)
 	}
 }
+
+func TestBacklogOfASmallPoolNeverBecomesTheBaseline(t *testing.T) {
+	monitor := NewMonitor(nil, testLimits)
+	monitor.history.addSamples(Sample{ActiveSessionCount: 12, RowWaiterCount: 10, QueuedSessionCount: 10}, 1000, historyWindow)
+	require.Empty(t, monitor.FindHeadroomShortage())
+	t.Skip("expected failure: staging may start beside a pool whose sessions have all been busy since the first sample")
+}
+
+func TestTriggersAreRemovedBeforeCustomersLagBy50Milliseconds(t *testing.T) {
+	monitor := newLoadedMonitor(testLimits)
+	detector := monitor.NewOverloadDetector()
+	detector.StopsEarly = true
+	for !detector.isOverloaded(&monitor.history) {
+		monitor.history.addSamples(queuedTestSample, 0.7*usualTestRate, SampleInterval)
+	}
+	lag := monitor.history.lag.getDuration()
+	require.Greater(t, lag, maxProtectedDelay)
+	t.Skip("expected failure: at 70% of their rate, customers lag by ", lag, " when the overload is detected")
+}

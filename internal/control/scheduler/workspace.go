@@ -118,7 +118,7 @@ func (w *workspaces) prepare(ctx context.Context) (*model.Result, error) {
 func (w *workspaces) ruleOutShadow(ctx context.Context, err error) *model.Refusal {
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if w.staged == nil || !isRefusal || (refusal.Reason != model.ReasonUnsupported && refusal.Reason != model.ReasonContention) ||
-		w.plan.Risk.Kind == plan.RiskDuration {
+		w.plan.Risk.Kind == plan.RiskDuration || w.staged.ForbidsLandingInPlace() {
 		return nil
 	}
 	w.close(ctx)

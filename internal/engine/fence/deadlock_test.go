@@ -82,4 +82,13 @@ func TestWaitWhoseDeadlockCheckHasPassedInterruptsNothingBesideALargeLockTable(t
 	})
 	require.Error(t, err)
 	assert.NotContains(t, err.Error(), "nearly deadlock_timeout")
+
+	t.Run("in a transaction that is older than deadlock_timeout", func(t *testing.T) {
+		err := f.run(func(ctx context.Context, _ *fence.Guard) error {
+			_, err := f.connection.Exec(ctx, `SELECT pg_sleep(5); INSERT INTO ledger VALUES (1), (2)`)
+			return err
+		})
+		require.ErrorContains(t, err, "nearly deadlock_timeout")
+		t.Skip("expected failure: ", err)
+	})
 }

@@ -9,8 +9,28 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/duration"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
+
+func TestOnlyASmallChangeLandsInPlaceWithoutHeadroom(t *testing.T) {
+	t.Parallel()
+	for source, isBulk := range map[string]bool{addPoint: true, `UPDATE accounts SET points = points + 1 WHERE id % 10 = 0`: false} {
+		t.Run(source, func(t *testing.T) {
+			f := newFixture(t, "")
+			current := f.newLanding(f.submit(source))
+			defer current.Close(t.Context())
+			current.HasAlternative = true
+			f.stager.Config.SnapshotTimeout = duration.Duration(3 * time.Second)
+			customers := f.simulateCustomers()
+			customers.addSamples(time.Minute, 100, 1000)
+			customers.simulateSaturation()
+			_, err := current.Prepare(t.Context())
+			require.ErrorContains(t, err, "customers")
+			assert.Equal(t, isBulk, current.ForbidsLandingInPlace())
+		})
+	}
+}
 
 func TestHeadroomTrialBlocksWritersAndKeepsNoLock(t *testing.T) {
 	f := newFixture(t, "")

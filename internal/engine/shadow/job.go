@@ -109,6 +109,8 @@ type job struct {
 	space            *primaryload.SpaceWatcher
 	nodes            nodeList
 	yields           yieldCounts
+	// lacksHeadroom is true once waitForHeadroom has refused the proposal.
+	lacksHeadroom bool
 	// overload is nil until the job has an id.
 	overload          *primaryload.OverloadDetector
 	hasOverloaded     atomic.Bool

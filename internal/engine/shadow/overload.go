@@ -2,16 +2,21 @@ package shadow
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/panics"
 	"github.com/pgland/pgland/internal/cluster/primaryload"
+	"github.com/pgland/pgland/internal/engine/landing"
+	"github.com/pgland/pgland/model"
 )
 
 const (
 	// quickHeadroomTimeout is the wait of a landing that has another plan. It outlasts one saturation of the primary.
 	quickHeadroomTimeout = time.Minute
+	// A change of minBulkWriteCount rows has no other plan then.
+	minBulkWriteCount = 5000
 	// A copy of maxEarlyStopRows or more takes too long to discard it at a saturation, which often has another cause.
 	maxEarlyStopRows = 1_000_000
 	// maxCatchUpWait is short, because the landing can have an open transaction.
@@ -56,7 +61,23 @@ func (l *Landing) waitAfterOverload(ctx context.Context) error {
 // waitForHeadroom precedes the creation of the job's triggers.
 func (j *job) waitForHeadroom(ctx context.Context) error {
 	trials := j.stager.Load.NewHeadroomTrials(j.blockWriters)
-	return j.waitForBlockers(ctx, primaryload.SampleInterval, quickHeadroomTimeout, func() (string, error) { return trials.FindShortage(ctx) })
+	quickTimeout := quickHeadroomTimeout
+	if isBulkChange(j.request) {
+		quickTimeout = j.stager.Config.SnapshotTimeout.Duration()
+	}
+	err := j.waitForBlockers(ctx, primaryload.SampleInterval, quickTimeout, func() (string, error) { return trials.FindShortage(ctx) })
+	_, j.lacksHeadroom = errors.AsType[*model.Refusal](err)
+	return err
+}
+
+func isBulkChange(request landing.Request) bool {
+	return request.AuthorResult.CountWrites() >= minBulkWriteCount
+}
+
+// ForbidsLandingInPlace follows a refusal. It is true if the primary has no headroom for a bulk change, which no pace would limit in place.
+func (l *Landing) ForbidsLandingInPlace() bool {
+	lacksHeadroom := (l.job == nil && errors.Is(l.restarts.lastCause, errOverload)) || (l.job != nil && l.job.lacksHeadroom)
+	return lacksHeadroom && isBulkChange(l.request)
 }
 
 // blockWriters blocks the writers of the swapped table that customers have written most, for primaryload.TrialDuration.

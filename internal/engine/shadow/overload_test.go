@@ -140,6 +140,7 @@ func TestRepeatedOverloadRefusesAStagedLanding(t *testing.T) {
 	require.ErrorAs(t, err, &refusal)
 	assert.Equal(t, model.ReasonContention, refusal.Reason)
 	assert.Contains(t, refusal.Message, "customers fell behind")
+	assert.True(t, current.ForbidsLandingInPlace())
 	assert.Equal(t, "0", f.queryText(`SELECT sum(points) FROM accounts`))
 	f.waitForCleanup()
 }

@@ -14,7 +14,9 @@ import (
 const (
 	// workerCloseInterval lets every session read the invalidations of one worker. A session that lags by 4,096 loses all its caches.
 	workerCloseInterval = 20 * time.Millisecond
-	maxDrainDelay       = time.Second
+	// workerCloseDelay keeps the first of them apart from ANALYZE, and from the queues for rows that outlast the drain.
+	workerCloseDelay = 700 * time.Millisecond
+	maxDrainDelay    = time.Second
 )
 
 // waitForCustomers returns once the queue that the last fence has caused has drained, or after maxDrainDelay.
@@ -37,6 +39,7 @@ func (j *job) releaseWorkers() {
 func (s *Stager) closeGradually(workers []*execution.Session) {
 	s.tasks.Go(func() {
 		s.waitForCustomers(s.lifetime)
+		_ = clock.Sleep(s.lifetime, workerCloseDelay) // The sessions are closed in either case.
 		for _, worker := range workers {
 			_ = clock.Sleep(s.lifetime, workerCloseInterval) // The session is closed in either case.
 			worker.Close()
