@@ -3,6 +3,7 @@ package grammartest
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // In a write order scenario, plain SQL lets one write observe another: through triggers, cascades, batches, iterations or
@@ -121,9 +122,7 @@ func (g *generator) generateCascades() writeOrderChange {
 	}
 	schema := `CREATE TABLE votes (id int PRIMARY KEY, user_id int, wallet_id int); INSERT INTO votes SELECT id, id, 0 FROM users;
 		CREATE TABLE comments (id int PRIMARY KEY, bill_id int, author_id int); INSERT INTO comments SELECT id, id, 9 - id FROM users;`
-	for _, sql := range keys {
-		schema += sql
-	}
+	schema += strings.Join(keys, "")
 	schema += g.pickText(
 		formatRowTrigger("on_comment", "AFTER UPDATE OR DELETE ON comments", `INSERT INTO history (id, value) VALUES (OLD.id, OLD.author_id);`),
 		formatRowTrigger("on_bill", "AFTER DELETE ON bills",
