@@ -294,6 +294,7 @@ UPDATE wallets SET code = gen_random_uuid() WHERE code IS NULL;
 CREATE INDEX ON tokens (name);
 UPDATE tokens SET name = 'third', issued_at = NULL WHERE name = 'first';
 DELETE FROM tokens WHERE name = 'second';
+INSERT INTO tokens (name) VALUES ('fourth');
 UPDATE wallets SET code = NULL WHERE id = 1;`).ID, "")
 
 	// The first data change keeps a customer's value, which the second would replace.

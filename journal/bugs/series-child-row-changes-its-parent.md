@@ -8,7 +8,7 @@
 The map supplies the old parent of each update in the feed, so the move is judged like that of a key. Each part first appends the feed's changes to the stored list, which precedes its commit in the WAL.
 After an interruption the leader loads the list and reads the table again. A table whose rows cannot be identified stops the series at any update.
 
-**Failed attempts.** None was built. These were rejected:
+**Failed attempts.** The first fix missed a row that also moved to another partition, as an independent model tester found. That is a delete and an insert with another primary key, so the two now count as one row if the key's other columns are equal. These were rejected:
 
 - The keys that each part wrote prove a repeated row, but not a missed one: an unwritten row in the landed range can also be new, or not match.
 - A digest of the pairs cannot be kept current, because a delete in the feed lacks the parent.

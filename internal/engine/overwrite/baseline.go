@@ -37,8 +37,9 @@ type TableBaseline struct {
 	RebuiltRowCount int64 `json:"rebuilt_row_count,omitempty"`
 
 	isUnknown bool
-	// ownValues is the result of [Baseline.AddOwnValues].
-	ownValues map[ownCell]value
+	// ownValues is the result of [Baseline.AddOwnValues], and ownRowKeys has the rows that those writes have inserted.
+	ownValues  map[ownCell]value
+	ownRowKeys map[string]bool
 }
 
 // ColumnBaseline describes one column in all rehearsed rows, including the omitted ones.

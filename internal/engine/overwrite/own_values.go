@@ -37,9 +37,13 @@ func (b Baseline) AddOwnValues(writes []rowlog.Write, earlier Baseline) error {
 func (t *TableBaseline) addOwnRow(table *rowlog.Table, change model.RowChange, earlier *TableBaseline) {
 	if t.ownValues == nil {
 		t.ownValues = map[ownCell]value{}
+		t.ownRowKeys = map[string]bool{}
 	}
 	oldKey := table.FormatRowKey(change.Before)
 	newKey := table.FormatRowKey(change.After)
+	if change.Before == nil {
+		t.ownRowKeys[newKey] = true
+	}
 	for name, text := range change.After {
 		before := newCellValue(change.Before[name])
 		after := newCellValue(text)

@@ -45,7 +45,8 @@ func (c *comparison) countUnrehearsedDelete(change parsedChange) {
 	if change.newValues != nil || !root.hasRehearsedKey() || root.rehearsed.RebuiltRowCount == 0 || root.rehearsed.IsTruncated || change.hasUnknownOrigin {
 		return
 	}
-	if _, isRehearsed := root.rehearsed.Rows[root.formatRowKey(change.oldValues)]; !isRehearsed {
+	key := root.formatRowKey(change.oldValues)
+	if _, isRehearsed := root.rehearsed.Rows[key]; !isRehearsed && !root.rehearsed.ownRowKeys[key] {
 		c.unrehearsedDeleteCounts[root.OID]++
 	}
 }

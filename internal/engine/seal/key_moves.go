@@ -49,6 +49,8 @@ type MoveSource struct {
 	Identity []string
 	// LacksOldKey is true if Identity does not include Columns. The source then has no [KeyMove], and each insert and update is a [RowChange].
 	LacksOldKey bool
+	// StableIndexes has the positions in Identity of the columns that no partition key has. It is nil unless the table is partitioned.
+	StableIndexes []int
 }
 
 // MoveWatch collects the changes of a key in some tables. It continues after an interruption
@@ -217,7 +219,7 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 		switch {
 		case !isLeaf && !table.canBeNewPartition(change):
 		case table.source.LacksOldKey && isLeaf && change.Relation != nil: // A later commit can move a row that the ignored one inserts.
-			table.addRowWithKey(change)
+			table.addRowWithKey(commit, change)
 		case commit.id == w.ignoredID, table.source.LacksOldKey && change.IsDeleteOnly:
 		case table.source.LacksOldKey:
 			w.lacksRowChange = true
@@ -260,11 +262,22 @@ func (w *tableWatch) addIdentityChange(change *changefeed.Change) {
 	}
 }
 
-func (w *tableWatch) addRowWithKey(change *changefeed.Change) {
-	if change.Operation == changefeed.OperationDelete {
-		return
-	}
+// addRowWithKey treats an insert as an update if it directly follows a delete from another partition, and has the same stable columns.
+func (w *tableWatch) addRowWithKey(commit transaction, change *changefeed.Change) {
+	deletion := w.deletion
+	w.deletion.key = nil
 	row := w.readIdentities(change)
+	switch {
+	case change.Operation == changefeed.OperationDelete:
+		w.deletion.transactionID = commit.id
+		w.deletion.leafOID = change.RelationOID
+		w.deletion.key = row.OldIdentity
+		return
+	case change.Operation != changefeed.OperationInsert || row.NewIdentity == nil || deletion.key == nil:
+	case deletion.transactionID == commit.id && deletion.leafOID != change.RelationOID &&
+		!slices.ContainsFunc(w.source.StableIndexes, func(index int) bool { return deletion.key[index] != row.NewIdentity[index] }):
+		row.OldIdentity = deletion.key
+	}
 	isAbsent := func(name string) bool {
 		index := filter.FindColumn(change.Relation, name)
 		return index < 0 || change.New[index].Kind == changefeed.ValueAbsent

@@ -107,6 +107,7 @@ func (g *MoveGuard) setSources(division *Division, definitions []listDefinition)
 		source := seal.MoveSource{KeySource: seal.KeySource{Name: definition.Table, Columns: definition.KeyColumns}, LacksOldKey: definition.Kind == listParents}
 		if definition.Kind == listKeys || definition.Kind == listParents {
 			source.Identity = definition.Identity
+			source.StableIndexes = definition.StableIndexes
 		}
 		if table.Kind == catalog.KindPartitioned {
 			source.LastOID = division.tables.Tables[len(division.tables.Tables)-1].OID

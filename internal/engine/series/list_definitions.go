@@ -51,7 +51,9 @@ type listDefinition struct {
 	KeyColumns []string
 	// Identity is the unique key that orders the list. Without one it is KeyColumns.
 	Identity []string
-	Script   string
+	// StableIndexes is [seal.MoveSource.StableIndexes] for listParents.
+	StableIndexes []int
+	Script        string
 	// Signature is the [Key.Signature] of KeyColumns and Identity.
 	Signature      string
 	HasRowSecurity bool
@@ -130,6 +132,23 @@ func (d *Division) hasObservableIdentity(table *catalog.Table, keyColumns []stri
 		canObserveKey(d.tables, table) && !slices.ContainsFunc(keyColumns, isGenerated)
 }
 
+// stableIndexesSQL returns the positions in $2 of the columns that no partition key of the table $1 has, or NULL unless that is partitioned.
+const stableIndexesSQL = `
+	SELECT pg_catalog.array_agg(position::integer - 1 ORDER BY position) FROM pg_catalog.unnest($2::pg_catalog.name[]) WITH ORDINALITY listed (name, position)
+	WHERE EXISTS (SELECT FROM pg_catalog.pg_partitioned_table WHERE partrelid = $1::pg_catalog.oid) AND NOT EXISTS (
+	  SELECT FROM pg_catalog.pg_partition_tree($1::pg_catalog.oid) JOIN pg_catalog.pg_partitioned_table ON partrelid = relid
+	    JOIN pg_catalog.pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs) WHERE attname = name)`
+
+// getStablePart returns the columns of an identity that a move to another partition keeps.
+func (l listDefinition) getStablePart(identity string) string {
+	values := splitValues(identity)
+	stable := make([]string, len(l.StableIndexes))
+	for position, index := range l.StableIndexes {
+		stable[position] = values[index]
+	}
+	return joinValues(stable)
+}
+
 func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, table *catalog.Table, keyColumns, scripts []string) (listDefinition, error) {
 	definition := listDefinition{Kind: listNothing, Table: table.QualifiedName, KeyColumns: keyColumns, Identity: keyColumns, HasRowSecurity: table.HasRowSecurity}
 	var canReadTable, canReadKeys bool
@@ -152,10 +171,13 @@ func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, t
 	case hasIdentity:
 		definition.Kind = listParents
 		definition.Identity = table.Key
+		err = connection.QueryRow(ctx, stableIndexesSQL, table.OID, table.Key).Scan(&definition.StableIndexes)
 	case canReadTable:
 		definition.Kind = listVersions
 	}
-	definition.Signature, err = definition.getSignedKey().readSignature(ctx, connection)
+	if err == nil {
+		definition.Signature, err = definition.getSignedKey().readSignature(ctx, connection)
+	}
 	return definition, err
 }
 

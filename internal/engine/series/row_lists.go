@@ -202,6 +202,29 @@ func (l *rowLists) applyChange(change seal.RowChange) []seal.KeyMove {
 	return nil
 }
 
+func (l *rowLists) hasParent(table, identity string) bool {
+	_, isFound := l.parentMaps[table].findKey(identity)
+	return isFound
+}
+
+// listIdentities calls add at least once for each row of a table with a parent map.
+func (l *rowLists) listIdentities(ctx context.Context, table string, add func(identity string)) error {
+	addRecord := func(record listRecord) error {
+		for _, change := range record.Changes {
+			if change.Table == table {
+				add(change.Identity)
+			}
+		}
+		if l.definitions[record.ListIndex].Table == table {
+			for _, identity := range record.Chunk.Identities {
+				add(identity)
+			}
+		}
+		return nil
+	}
+	return errors.Join(l.readRecords(ctx, recordChunk, addRecord), l.readRecords(ctx, recordChanges, addRecord), addRecord(listRecord{Changes: l.unsavedChanges}))
+}
+
 // setParent returns the move if the row with identity had another key.
 func (l *rowLists) setParent(table, identity, key string) []seal.KeyMove {
 	parents := l.parentMaps[table]

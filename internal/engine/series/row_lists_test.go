@@ -226,3 +226,37 @@ func TestJoinedRowsAreListedWithTheFilesSettingsAndPrivileges(t *testing.T) {
 	require.NoError(t, f.landPart(3))
 	require.ErrorContains(t, f.replaceLeader(), "cannot read enough")
 }
+
+// The change feed has such an update as a delete and an insert, and the row gets another primary key.
+func TestJoinedRowThatChangesItsParentAndItsPartition(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 9);
+		CREATE TABLE cards (id int, region text DEFAULT 'us', account_id int, points int, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
+		CREATE TABLE us_cards PARTITION OF cards FOR VALUES IN ('us'); CREATE TABLE other_cards PARTITION OF cards DEFAULT`)
+	for sql, isStopped := range map[string]bool{
+		`UPDATE cards SET account_id = 8, region = 'eu' WHERE id = 1`:                                       true,
+		`UPDATE cards SET account_id = 1, region = 'eu' WHERE id = 8`:                                       true,
+		`UPDATE cards SET account_id = 8, region = 'eu' WHERE id = 20`:                                      true,
+		`UPDATE cards SET region = 'eu' WHERE id = 1; COMMIT; UPDATE cards SET account_id = 8 WHERE id = 1`: true,
+		`UPDATE cards SET region = 'eu'`:                                                                    false,
+		`INSERT INTO cards VALUES (1, 'eu', 8)`:                                                             false,
+		`DELETE FROM cards WHERE id = 1; INSERT INTO cards VALUES (30, 'eu', 8)`:                            false,
+	} {
+		for _, hasLeader := range []bool{true, false} {
+			f.commit(`DELETE FROM cards; INSERT INTO cards (id, account_id) SELECT id, id FROM accounts`)
+			f.startSeries(batchAccounts + `UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
+			f.commit(`INSERT INTO cards VALUES (20, 'us', 2)`)
+			require.NoError(t, f.landPart(3))
+			if hasLeader {
+				f.commit(sql)
+			} else {
+				require.NoError(t, f.replaceLeader(sql))
+			}
+			if err := f.landPart(9); isStopped {
+				requireDrift(t, err, "%s, leader: %t", sql, hasLeader)
+			} else {
+				require.NoError(t, err, "%s, leader: %t", sql, hasLeader)
+			}
+		}
+	}
+}

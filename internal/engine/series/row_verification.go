@@ -170,14 +170,59 @@ func (v *verification) scanParents(ctx context.Context) error {
 		if definition.Kind != listParents {
 			continue
 		}
+		// newRows has the rows that can have come from another partition, by their stable columns.
+		newRows := map[string][]listChange{}
 		err := definition.scanRows(ctx, v.connection, nil, nil, func(chunk rowChunk) error {
 			for index, identity := range chunk.Identities {
+				if len(definition.StableIndexes) > 0 && !v.lists.hasParent(definition.Table, identity) {
+					stablePart := definition.getStablePart(identity)
+					newRows[stablePart] = append(newRows[stablePart], listChange{Identity: identity, Key: chunk.Keys[index]})
+					continue
+				}
 				v.moves = append(v.moves, v.lists.setParent(definition.Table, identity, chunk.Keys[index])...)
 			}
 			return nil
 		})
+		if err == nil && len(newRows) > 0 {
+			err = v.addNewRows(ctx, definition, newRows)
+		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// addNewRows gives the parent map newRows, and adds a move for each that has the stable columns of a listed row which no longer exists.
+func (v *verification) addNewRows(ctx context.Context, definition listDefinition, newRows map[string][]listChange) error {
+	isMissing := map[string]bool{}
+	err := v.lists.listIdentities(ctx, definition.Table, func(identity string) {
+		if newRows[definition.getStablePart(identity)] != nil {
+			isMissing[identity] = true
+		}
+	})
+	if err == nil && len(isMissing) > 0 {
+		err = definition.scanRows(ctx, v.connection, nil, nil, func(chunk rowChunk) error {
+			for _, identity := range chunk.Identities {
+				delete(isMissing, identity)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for identity := range isMissing {
+		oldKey, _ := v.lists.parentMaps[definition.Table].findKey(identity)
+		for _, row := range newRows[definition.getStablePart(identity)] {
+			if row.Key != oldKey {
+				v.moves = append(v.moves, seal.KeyMove{Table: definition.Table, Old: splitValues(oldKey), New: splitValues(row.Key)})
+			}
+		}
+	}
+	for _, rows := range newRows {
+		for _, row := range rows {
+			v.lists.setParent(definition.Table, row.Identity, row.Key)
 		}
 	}
 	return nil
