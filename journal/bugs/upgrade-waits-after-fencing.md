@@ -6,10 +6,10 @@ Found by an independent model tester.
 
 **Cause.** `init` ended the old servers, and only then locked each table to replace a trigger.
 
-**Fix.** That trigger suits both versions, so `init` replaces it first. The triggers of a table without a key need new functions and still follow the upgrade, so a long write to such a table that begins between the two steps still delays the servers.
+**Fix.** That trigger suits both versions, so `init` replaces it first. The triggers of a table without a key need new functions and still follow the upgrade. At first a long write to such a table that began between the two steps still delayed the servers. They are now admitted before that step. The table has the gate meanwhile, and counts as one that the change feed does not cover.
 
 Rejected: letting new servers work before the enrolment. They would refuse open proposals for tables that are not enrolled yet.
 
 **Cost.** A table without a key is locked twice.
 
-**Test.** `TestUpgradeWaitsForCustomersBeforeItStopsOldServers` in `internal/cluster/install`.
+**Test.** `TestUpgradeWaitsForCustomersBeforeItStopsOldServers` and `TestUpgradeAdmitsServersBesideAKeylessWrite` in `internal/cluster/install`.

@@ -105,7 +105,7 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err != nil {
 		return Summary{}, err
 	}
-	summary.NewTableCount, err = enrolTables(ctx, connection, listUnenrolledTablesSQL)
+	summary.NewTableCount, err = enrolTables(ctx, connection, listUnusableTablesSQL)
 	if err != nil {
 		return summary, err
 	}
@@ -121,12 +121,16 @@ func Install(ctx context.Context, adminURL string, options Options) (Summary, er
 	if err := saveFunctionChecksum(ctx, connection); err != nil {
 		return summary, err
 	}
-	// Servers work without that trigger, so they need not wait for the customers' open transactions.
+	// Servers work without the remaining triggers, so they need not wait for the customers' open transactions.
+	coveredCount, err := enrolTables(ctx, connection, listUnenrolledTablesSQL)
+	if err != nil {
+		return summary, err
+	}
 	addedCount, err := addUpdateTriggers(ctx, connection)
 	if err != nil {
 		return summary, err
 	}
-	summary.NewTableCount += addedCount
+	summary.NewTableCount += coveredCount + addedCount
 	err = connection.QueryRow(ctx, `SELECT count(*) FROM pgland.enrolment WHERE is_enrolled`).Scan(&summary.TableCount)
 	return summary, err
 }

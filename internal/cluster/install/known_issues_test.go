@@ -17,8 +17,8 @@ import (
 	"github.com/pgland/pgland/internal/testing/pgtest"
 )
 
-// This is expected to fail: the triggers of a keyless table are replaced after the new schema version has committed.
-func TestUpgradeWaitsForAKeylessWriteBeforeItStopsOldServers(t *testing.T) {
+// The triggers of a keyless table are replaced after the new schema version has committed.
+func TestUpgradeAdmitsServersBesideAKeylessWrite(t *testing.T) {
 	t.Parallel()
 	installtest.NewDatabase(t, "") // It creates the logins.
 	database := newVersion19Database(t)
@@ -51,11 +51,12 @@ func TestUpgradeWaitsForAKeylessWriteBeforeItStopsOldServers(t *testing.T) {
 	pgtest.Execute(t, writers[secondIndex], `COMMIT`)
 	waitForLockRequest(strconv.Itoa(firstIndex))
 	require.Greater(t, pgtest.QueryValue[int](t, admin, `SELECT max(version) FROM pgland.migrations`), 19)
-	readinessError := install.CheckReady(t.Context(), admin)
-	require.Error(t, readinessError)
+	assert.NoError(t, install.CheckReady(t.Context(), admin))
+	assert.Equal(t, "true none", pgtest.QueryValue[string](t, admin,
+		fmt.Sprintf(`SELECT is_enrolled || ' ' || coverage FROM pgland.enrolment WHERE table_name = 'public.visits_%d'`, firstIndex)))
 	pgtest.Execute(t, writers[firstIndex], `COMMIT`)
 	require.NoError(t, pgtest.ReceiveValue(t, result))
-	t.Skip("expected failure: no server of either version is ready until the customer commits: ", readinessError)
+	assert.Zero(t, pgtest.QueryValue[int](t, admin, countUnenrolledSQL))
 }
 
 // This is expected to fail: the gate's trigger cannot queue itself again, so it takes the lock before the commit.

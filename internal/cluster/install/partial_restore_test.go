@@ -126,6 +126,8 @@ func TestOwnerRestoresOneSchemaOfAFullDump(t *testing.T) {
 	output, err := runAs(t, database.Database, installtest.AppRole, "pg_restore", "--single-transaction", "--schema=tenant", dumpPath)
 	require.Error(t, err)
 	require.Contains(t, output, "must be owner of publication pgland_keyed")
+	output, err = runAs(t, database.Database, installtest.AppRole, "pg_restore", "--single-transaction", "--schema=tenant", "--no-publications", dumpPath)
+	require.NoError(t, err, output)
 	t.Skip("expected failure: only a superuser can add the table to pgland's publication")
 }
 

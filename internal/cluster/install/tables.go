@@ -17,6 +17,10 @@ const (
 		JOIN pg_namespace n ON n.oid = relnamespace WHERE tgfoid = to_regproc('pgland.capture_row')`
 	listUnenrolledTablesSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment WHERE coverage <> expected_coverage
 		OR NOT pgland.list_expected_triggers(expected_coverage) <@ (pgland.list_current_triggers(table_oid) || 'pgland_update'::name)`
+	// listUnusableTablesSQL omits the tables that only lack coverage by the change feed, without which a landing runs its file as written.
+	listUnusableTablesSQL = listUnenrolledTablesSQL + ` EXCEPT SELECT table_oid::oid, table_name FROM pgland.enrolment
+		WHERE coverage = 'none' AND publication_name = 'pgland_keyless' AND expected_coverage = 'keyless'
+		  AND pgland.list_current_triggers(table_oid) @> '{pgland_write, pgland_truncate}'`
 	listTablesWithoutUpdateTriggerSQL = `SELECT table_oid::oid, table_name FROM pgland.enrolment
 		WHERE 'pgland_update' <> ALL (pgland.list_current_triggers(table_oid))`
 	listPartitionedTablesSQL = `SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
