@@ -174,6 +174,9 @@ func (x *Index) ApplyChange(change *changefeed.Change) {
 		}
 		return
 	}
+	for _, watch := range x.moveWatches {
+		watch.applySchemaChange(x.transaction, change.RelationOID)
+	}
 	for watch := range x.watches {
 		watch.hasSchemaChange = watch.hasSchemaChange || watch.since.includes(x.transaction) && watch.schema.DependsOnObject(change.RelationOID)
 	}

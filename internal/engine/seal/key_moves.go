@@ -65,7 +65,7 @@ type MoveWatch struct {
 	// unknownTable is the Name of the first source with a write whose keys the watch lacks, or "".
 	unknownTable string
 	rowChanges   []RowChange
-	// lacksRowChange is true if rowChanges omits a write to a source with LacksOldKey.
+	// lacksRowChange is true if rowChanges omits a write to a source with LacksOldKey, or after a schema change of any source.
 	lacksRowChange bool
 	// verifiedCoverage is the one during which CloseGap has last succeeded.
 	verifiedCoverage *coverage
@@ -155,7 +155,8 @@ func (w *MoveWatch) CloseGap(ctx context.Context, querier catalog.Querier, verif
 	return nil
 }
 
-// TakeRowChanges removes the delivered row changes from w. isComplete is false if one of a source with LacksOldKey is missing.
+// TakeRowChanges removes the delivered row changes from w. isComplete is false if one of a source with LacksOldKey is missing,
+// or after a schema change of any source.
 func (w *MoveWatch) TakeRowChanges() (changes []RowChange, isComplete bool) {
 	w.index.mutex.Lock()
 	defer w.index.mutex.Unlock()
@@ -227,6 +228,14 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 			table.addMoves(commit, change)
 			table.addIdentityChange(change)
 		}
+	}
+}
+
+// applySchemaChange takes a command that affects objectOID. One that rewrites a table delivers none of its rows.
+func (w *MoveWatch) applySchemaChange(commit transaction, objectOID uint32) {
+	for _, table := range w.tables {
+		_, isLeaf := slices.BinarySearch(table.source.Leaves, objectOID)
+		w.lacksRowChange = w.lacksRowChange || isLeaf && commit.id != w.ignoredID
 	}
 }
 

@@ -28,7 +28,7 @@ import (
 var ErrKeyMoved = errors.New("a row's key has moved between this part's range and a later one")
 
 // errScanNeeded means that the feed has not delivered the rows of a write, and that [MoveGuard.VerifyRows] has yet to read their table.
-var errScanNeeded = fmt.Errorf("%w: the series has not verified its rows since a large write", changefeed.ErrNotStreaming)
+var errScanNeeded = fmt.Errorf("%w: the series has not verified its rows since a large write or a schema change", changefeed.ErrNotStreaming)
 
 // MoveGuard has the key changes in the tables that one series updates or deletes from. It is safe for concurrent use.
 type MoveGuard struct {
@@ -36,7 +36,7 @@ type MoveGuard struct {
 	log   RowLog
 	// end is [KeyRange.End], or nil before the first range is known.
 	end atomic.Pointer[[]string]
-	// needsScan is true while the parent maps lack a write.
+	// needsScan is true while the parent maps can lack a write, or a listed table can have been altered.
 	needsScan atomic.Bool
 	// verificationMutex is held during VerifyRows, and precedes mutex.
 	verificationMutex sync.Mutex

@@ -57,6 +57,19 @@ type listDefinition struct {
 	// Signature is the [Key.Signature] of KeyColumns and Identity.
 	Signature      string
 	HasRowSecurity bool
+	// Storage is from the start of the series.
+	Storage storageVersions
+}
+
+// storageVersions describes a table's files, and the catalog rows of some columns. A conversion of those columns' values changes both.
+type storageVersions struct{ Files, Columns string }
+
+func (l listDefinition) readStorageVersions(ctx context.Context, querier catalog.Querier) (versions storageVersions, err error) {
+	err = querier.QueryRow(ctx, `
+		SELECT ARRAY(SELECT relfilenode FROM pg_catalog.pg_class WHERE oid = target OR oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target)) ORDER BY oid)::pg_catalog.text,
+		  ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY ($2::pg_catalog.name[]) ORDER BY attnum)::pg_catalog.text
+		FROM pg_catalog.to_regclass($1) target`, l.Table, l.getSignedKey().Columns).Scan(&versions.Files, &versions.Columns)
+	return versions, err
 }
 
 func (d *Division) defineBatchList() listDefinition {
@@ -86,7 +99,12 @@ func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (defin
 	if err != nil {
 		return nil, err
 	}
-	addLists(d.defineBatchList(), batchScripts)
+	batchList := d.defineBatchList()
+	batchList.Storage, err = batchList.readStorageVersions(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	addLists(batchList, batchScripts)
 	usesByOID, err := d.listTableUses()
 	if err != nil {
 		return nil, err
@@ -178,6 +196,9 @@ func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, t
 	if err == nil {
 		definition.Signature, err = definition.getSignedKey().readSignature(ctx, connection)
 	}
+	if err == nil {
+		definition.Storage, err = definition.readStorageVersions(ctx, connection)
+	}
 	return definition, err
 }
 
@@ -191,8 +212,13 @@ func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Qu
 		if err != nil {
 			return err
 		}
+		storage, err := definition.readStorageVersions(ctx, querier)
+		if err != nil {
+			return err
+		}
+		isConverted := storage.Files != definition.Storage.Files && storage.Columns != definition.Storage.Columns
 		table := d.findListedTable(definition)
-		if definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
+		if isConverted || definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
 			return &model.Refusal{Reason: model.ReasonUnsupported, Table: definition.Table, Message: definition.describeAlteration()}
 		}
 	}

@@ -260,3 +260,37 @@ func TestJoinedRowThatChangesItsParentAndItsPartition(t *testing.T) {
 		}
 	}
 }
+
+// A rewrite with USING changes values without a row in the change feed.
+func TestConversionOfAKeyStopsTheSeries(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, account_id int, points int)`)
+	for sql, isStopped := range map[string]bool{
+		`ALTER TABLE cards ALTER account_id TYPE int USING 10 - account_id`: true,
+		`ALTER TABLE cards ALTER id TYPE int USING id + 100`:                true,
+		`ALTER TABLE accounts ALTER id TYPE int USING 10 - id`:              true,
+		`ALTER TABLE cards ALTER points TYPE int USING 0`:                   false,
+		`ALTER TABLE cards ALTER account_id SET DEFAULT 1`:                  false,
+		`VACUUM FULL accounts, cards`:                                       false,
+	} {
+		for _, hasLeader := range []bool{true, false} {
+			f.commit(`DELETE FROM cards; DELETE FROM accounts; INSERT INTO accounts SELECT generate_series(1, 9); INSERT INTO cards SELECT id, id FROM accounts`)
+			f.startSeries(batchAccounts + `UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
+			require.NoError(t, f.landPart(3))
+			var err error
+			if hasLeader {
+				f.commit(sql)
+			} else {
+				err = f.replaceLeader(sql)
+			}
+			if err == nil {
+				err = f.landPart(9)
+			}
+			if isStopped {
+				require.ErrorContains(t, err, "was altered", "%s, leader: %t", sql, hasLeader)
+			} else {
+				require.NoError(t, err, "%s, leader: %t", sql, hasLeader)
+			}
+		}
+	}
+}

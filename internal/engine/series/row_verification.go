@@ -41,6 +41,9 @@ func (g *MoveGuard) VerifyRows(ctx context.Context, service catalog.Querier, con
 	if needsOnlyParents {
 		err = seal.WaitForCommitsInProgress(ctx, service)
 		if err == nil {
+			err = division.verifyListDefinitions(ctx, connection, current.lists.definitions)
+		}
+		if err == nil {
 			err = current.scanParents(ctx)
 		}
 	} else {
@@ -98,9 +101,7 @@ func (v *verification) closeGap(ctx context.Context, service catalog.Querier, pa
 		return err
 	}
 	isStored := v.lists.definitions != nil && len(parts) > 0
-	if isStored {
-		err = v.verifyListDefinitions(ctx, v.connection, v.lists.definitions)
-	} else {
+	if !isStored {
 		var definitions []listDefinition
 		definitions, err = v.defineLists(ctx, v.connection)
 		v.lists.setDefinitions(definitions)
@@ -110,10 +111,14 @@ func (v *verification) closeGap(ctx context.Context, service catalog.Querier, pa
 	}
 	v.guard.setSources(v.Division, v.lists.definitions)
 	return v.guard.watch.CloseGap(ctx, service, func() error {
+		err := v.verifyListDefinitions(ctx, v.connection, v.lists.definitions)
+		if err != nil {
+			return err
+		}
 		if isStored {
 			return v.compareLists(ctx)
 		}
-		err := v.verifyKeyDigest(ctx, v.connection, parts)
+		err = v.verifyKeyDigest(ctx, v.connection, parts)
 		if err != nil {
 			return err
 		}
