@@ -24,6 +24,8 @@ type Change struct {
 	// OldKey is set for a delete, and for an update that may have changed the key.
 	OldKey Row
 	New    Row
+	// InferredImage is the deleted row as JSON, if the log does not identify it. The log leaves it empty.
+	InferredImage string
 }
 
 // Row is a list of columns in the table's order.

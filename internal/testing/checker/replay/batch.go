@@ -27,6 +27,8 @@ type tableBatch struct {
 	// rows holds the written rows by their current key.
 	rows        map[string]netRow
 	keylessRows []commitlog.Row
+	// deletedImages has rows without a key, as JSON, that existed before the batch.
+	deletedImages []string
 }
 
 type netRow struct {
@@ -52,8 +54,10 @@ func (b *batch) add(definition *table, change commitlog.Change) error {
 	case change.Operation == commitlog.Truncate:
 	case len(definition.KeyColumns) == 0 && change.Operation == commitlog.Insert:
 		changes.keylessRows = append(changes.keylessRows, change.New)
+	case change.InferredImage != "":
+		changes.deletedImages = append(changes.deletedImages, change.InferredImage)
 	case len(definition.KeyColumns) == 0 || (change.OldKey == nil && change.New == nil):
-		return fmt.Errorf("the log does not identify the row of an %s of %s, which has no key", change.Operation, change.Table)
+		return fmt.Errorf("the log does not identify the row of the %s in %s, so give that table a primary key", change.Operation, change.Table)
 	case change.Operation == commitlog.Insert:
 		changes.rows[definition.formatKey(change.New)] = netRow{values: change.New}
 	default:
@@ -106,6 +110,10 @@ func (b *tableBatch) write(ctx context.Context, session executor) error {
 		if _, err := session.Exec(ctx, "DELETE FROM ONLY "+b.Name); err != nil {
 			return err
 		}
+	}
+	imageDeletion := bulkStatement{arrays: []any{b.deletedImages}, rowCount: len(b.deletedImages)}
+	if err := imageDeletion.run(ctx, session, fmt.Sprintf(deleteImagesSQL, b.Name)); err != nil {
+		return err
 	}
 	inserted := b.keylessRows
 	var updatedKeys, updated []commitlog.Row

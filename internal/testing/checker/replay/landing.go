@@ -65,7 +65,7 @@ type execution struct {
 }
 
 // CheckLanding compares a landing with its re-execution on the current state.
-// It applies only a swap, so call Apply next.
+// It applies only a swap, so call Apply next, with landing.Changes, which it completes.
 //
 // Checks and effect queries run on the rows that landed, so that they see the
 // generated values that landed.
@@ -85,6 +85,9 @@ func (d *Database) CheckLanding(ctx context.Context, landing Landing) (Outcome, 
 	}
 	changeSections := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return s.kind != "change" })
 	querySections := slices.DeleteFunc(sections, func(s section) bool { return s.kind == "change" })
+	if err := d.inferDeletedRows(ctx, landing, changeSections); err != nil {
+		return Outcome{}, err
+	}
 	landed, err := d.execute(ctx, landing, landing.Changes, nil, querySections)
 	if err != nil {
 		return Outcome{}, err

@@ -21,6 +21,8 @@ const schemaSQL = `
 	CREATE TABLE ledger_0 PARTITION OF ledger FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 	CREATE TABLE ledger_1 PARTITION OF ledger FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 	CREATE TABLE events (kind text);
+	CREATE TABLE visits (page text, at timestamptz DEFAULT '2020-01-01');
+	INSERT INTO visits VALUES ('a'), ('a'), ('b'), ('b'), ('c');
 	INSERT INTO accounts (id, balance, document, due) SELECT id, 100, repeat('x', 5000), '2020-01-01'::date + id FROM generate_series(1, 9) id`
 
 // Each step is one transaction on the primary. A step with a source stands for
@@ -82,6 +84,8 @@ var steps = []struct {
 	{source: "SELECT 3 AS id \\gset\nUPDATE accounts SET balance = 6 WHERE id = :id", sql: "UPDATE accounts SET balance = 6 WHERE id = 5", expectedMismatch: "public.accounts"},
 	{source: "TRUNCATE ledger; INSERT INTO ledger (account_id, amount) VALUES (3, 2)", sql: "DELETE FROM ledger; INSERT INTO ledger (account_id, amount) VALUES (3, 2)"},
 	{sql: "UPDATE accounts SET id = 30 WHERE id = 7; UPDATE accounts SET id = 7 WHERE id = 8; UPDATE accounts SET id = 8 WHERE id = 30"},
+	{source: "DELETE FROM visits WHERE ctid = '(0,1)'", sql: "DELETE FROM visits WHERE ctid = '(0,1)'"},
+	{source: "DELETE FROM visits WHERE page = 'b'; INSERT INTO visits VALUES ('b')", sql: "DELETE FROM visits WHERE page = 'b'; INSERT INTO visits VALUES ('b')"},
 	{sql: "TRUNCATE events; INSERT INTO events VALUES ('b')"},
 }
 
