@@ -57,6 +57,8 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 		ALTER TABLE holder_totals ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY is_visible ON holder_totals USING (true);
 		INSERT INTO holders SELECT gen_random_uuid() FROM generate_series(1, 30);
 		INSERT INTO rollups (holder_id) SELECT id FROM holders;
+		CREATE TABLE badges (id serial PRIMARY KEY, holder_id uuid, rank int); CREATE INDEX ON badges (holder_id);
+		INSERT INTO badges (holder_id) SELECT gen_random_uuid() FROM generate_series(1, 12000); ANALYZE badges;
 		INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM generate_series(1, 12000) id`)
 	for _, test := range []struct{ source, harmlessSQL, removalSQL string }{
 		{
@@ -68,6 +70,11 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 			`INSERT INTO jobs (payload) VALUES ('{"holder": 0}')`, `UPDATE jobs SET payload = '{"holder": 0}' WHERE id = 12001`,
 		},
 		{
+			`DO $$ DECLARE holder uuid; BEGIN FOR holder IN SELECT id FROM holders LOOP
+			  EXECUTE btrim('INSERT INTO badges (holder_id) SELECT $1 WHERE NOT EXISTS (SELECT FROM badges WHERE holder_id = $1)') USING holder; END LOOP; END $$`,
+			`UPDATE badges SET rank = 1 WHERE id = 1`, `INSERT INTO holders SELECT holder_id FROM badges WHERE id = 2; DELETE FROM badges WHERE id = 2`,
+		},
+		{
 			`DELETE FROM rollups WHERE holder_id IN (SELECT id FROM holders WHERE is_active); INSERT INTO rollups (holder_id) SELECT id FROM holders WHERE is_active`,
 			`UPDATE holders SET is_active = false WHERE id = (SELECT holder_id FROM rollups ORDER BY id DESC LIMIT 1)`, `DELETE FROM rollups WHERE id = (SELECT max(id) FROM rollups)`,
 		},
@@ -75,6 +82,7 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 		source := "-- pgland:drift max 1000\n" + test.source
 		for customerSQL, reason := range map[string]model.Reason{test.harmlessSQL: "", test.removalSQL: model.ReasonOverwrite} {
 			h.landWithReason(h.rehearseAfter("", source).ID, "")
+			h.execute(`INSERT INTO holders DEFAULT VALUES`)
 			rehearsed := h.rehearseAfter("", source)
 			h.execute(`INSERT INTO holders DEFAULT VALUES; ` + customerSQL)
 			h.landWithReason(rehearsed.ID, reason)

@@ -27,8 +27,13 @@ A change that deletes and inserts without a unique key must repeat all of the re
 The first version refused two ledger proposals of the corpus, whose inserts have a new transfer's identifier and so never equalled the rehearsal's. Foreign keys did not show that column, but its values do.
 
 My own review then found that it missed a search through a temporary table, by `lower()` of a unique column, or by a timestamp alone.
+The generated cases found a changed column that only `FILTER` tests. A second tester found `EXCEPT` with `NULL` in a unique key, a subquery that computes the key of `ON CONFLICT`, and false refusals of sources in `WITH`, subqueries and loops.
+Each loss was in an exemption by analysis, and none in the comparison.
 
-**Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. The evidence format is 7.
+**Open.** An unconditional insert can restore a key of a large table. Refusing each key that the rehearsal did not insert would refuse plain inserts beside any delete, and a watch of those keys would have to replay
+the feed's history inside the fence. A part of a series cannot tell the deletes of earlier parts from a customer's, so it has no test for rows that it deletes and inserts without a key.
 
-**Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
+**Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. Reading 9,900 rows again added about 20 ms to an execution, on a machine with a load average of 150. From 1,000 rows on, the feed is therefore asked first. The evidence format is 7.
+
+**Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `sources_of_inserts`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
 `TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, `TestUnlistedInsertLandsUnlessARowWasRemoved`, and the reinsertion cases of `overwritetest`.

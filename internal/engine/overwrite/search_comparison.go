@@ -107,7 +107,7 @@ func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row [
 	for _, search := range root.searches {
 		insert := searchedPair{search, search.hashInsert(row, r.clock)}
 		hasListedRows := len(insert.listRows()) > 0
-		if !hasListedRows && search.CoveredGroups.IsAll() || matchesAll(search.DirectiveColumns, func(name string) bool { return r.rule.hasDirective(leaf, name) }) {
+		if !hasListedRows && search.isComplete() || matchesAll(search.DirectiveColumns, func(name string) bool { return r.rule.hasDirective(leaf, name) }) {
 			continue
 		}
 		isComparable := !r.IsPartial || !search.OmitsGeneratedKeys
@@ -121,6 +121,9 @@ func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row [
 		}
 		found.current = row[max(0, root.FindColumn(search.DirectiveColumns[0]))]
 		groupValues := (&insertedKey{columns: search.groupColumns}).selectValues(row)
+		if search.OmitsUnreadRows && search.CoveredGroups.IsAll() {
+			r.comparison.addUnlistedInsert(found, nil)
+		}
 		switch {
 		case !search.coversGroup(groupValues):
 			r.comparison.addUnlistedInsert(found, search.RowColumns)
@@ -138,7 +141,7 @@ func (s *boundSearch) coversGroup(groupValues []value) bool {
 }
 
 // verifySearchedRows lets each insert so far pass if no listed row of its group is gone. If it cannot read those rows, the insert becomes an unlisted one.
-func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Querier) error {
+func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Querier, testRemoval RemovalTest) error {
 	state := r.comparison.searches
 	groups := map[*boundSearch][]searchedPair{}
 	for group := range state.unverifiedInserts {
@@ -150,7 +153,17 @@ func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Queri
 		}
 	}
 	for _, searched := range groups {
-		err := state.verifyGroups(ctx, querier, searched)
+		isIntact, err := state.testManyRows(ctx, searched, testRemoval)
+		if err != nil {
+			return err
+		}
+		if isIntact {
+			for _, group := range searched {
+				delete(state.unverifiedInserts, group)
+			}
+			continue
+		}
+		err = state.verifyGroups(ctx, querier, searched)
 		if err != nil {
 			return fmt.Errorf("read the rows that the change has searched for: %w", err)
 		}
@@ -162,6 +175,22 @@ func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Queri
 		}
 	}
 	return nil
+}
+
+// minFeedTestedRows is the number of rows whose query takes about as long as a wait for the change feed.
+const minFeedTestedRows = 1000
+
+// testManyRows applies testRemoval to groups, which belong to one search. It returns false if they have fewer than minFeedTestedRows.
+func (c searchComparison) testManyRows(ctx context.Context, groups []searchedPair, testRemoval RemovalTest) (isIntact bool, err error) {
+	rowCount := 0
+	for _, group := range groups {
+		rowCount += group.listRows().countPairs()
+	}
+	if rowCount < minFeedTestedRows {
+		return false, nil
+	}
+	root := c.unverifiedInserts[groups[0]].violation.table
+	return testRemoval.isIntact(ctx, root.Table, root.rehearsed, groups[0].search.RowColumns)
 }
 
 // verifyGroups takes the keys of c.unverifiedInserts that belong to one search.

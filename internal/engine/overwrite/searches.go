@@ -3,7 +3,7 @@ package overwrite
 // This file and search_comparison.go protect the rows that a change searches for before an insert, as in INSERT ... WHERE NOT EXISTS.
 //
 // The rehearsal lists the rows that a search can find. An insert that the rehearsal did not make passes only
-// if all of them still exist, with the same values in the tested columns. That needs no knowledge of the search.
+// if all of them still exist, with the same values in the columns that it reads. That needs no knowledge of the search.
 // If the analysis proves that it equates columns with the inserted values, only the group of rows with those values counts.
 
 import (
@@ -39,7 +39,7 @@ func newLandingScanner(querier catalog.Querier, root *catalog.Table) *keySearch 
 type Search struct {
 	// EquatedColumns lists columns in which each row that they find has the inserted values.
 	EquatedColumns []string `json:"equated_columns,omitempty"`
-	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read.
+	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read in rows that no unique key selects.
 	TestedColumns []string `json:"tested_columns,omitempty"`
 	UsedColumns   []string `json:"-"`
 	// Rows covers the rows that they find in any execution. Only a rehearsal needs it.
@@ -63,6 +63,8 @@ type SearchBaseline struct {
 	ListedRows    filter.Filter `json:"listed_rows,omitzero"`
 	CoveredGroups filter.Filter `json:"covered_groups,omitzero"`
 	RowHashes     hashPairList  `json:"row_hashes,omitempty"`
+	// OmitsUnreadRows is true if there are no groups, and ListedRows has only the rows that the rehearsal read. A landing can search for others.
+	OmitsUnreadRows bool `json:"omits_unread_rows,omitempty"`
 	// InsertHashes has the group and the InsertColumns of each row that the rehearsal inserted, unless that group is known to have been empty.
 	InsertHashes hashPairList `json:"insert_hashes,omitempty"`
 	// OmitsGeneratedKeys is true if InsertColumns lacks a searched column, so that only the number of equal inserts is evidence.
@@ -72,7 +74,10 @@ type SearchBaseline struct {
 	Maximum       string `json:"maximum,omitempty"`
 }
 
-func (s *SearchBaseline) canRefuse() bool { return len(s.RowHashes) > 0 || !s.CoveredGroups.IsAll() }
+// isComplete reports whether s.RowHashes has every row that any execution of the search could have found.
+func (s *SearchBaseline) isComplete() bool { return s.CoveredGroups.IsAll() && !s.OmitsUnreadRows }
+
+func (s *SearchBaseline) canRefuse() bool { return len(s.RowHashes) > 0 || !s.isComplete() }
 
 // hashPair has the hash of a group, and that of one of its rows.
 type hashPair [2 * keyHashBytes]byte
@@ -261,7 +266,7 @@ func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBase
 		if isGrouped {
 			described.GroupColumns = append(described.GroupColumns, name)
 		}
-		if isTested || slices.Contains(root.Key, name) || len(root.Key) == 0 && (isUsed || len(search.TestedColumns) == 0) {
+		if isUsed || slices.Contains(root.Key, name) || len(root.Key)+len(search.TestedColumns)+len(search.UsedColumns) == 0 {
 			described.RowColumns = append(described.RowColumns, name)
 		}
 		if !isVolatile && (isTested || isUsed && len(search.EquatedColumns) == 0) {
@@ -303,6 +308,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 		if len(described.GroupColumns) == 0 {
 			coveredGroups = filter.All()
 			described.ListedRows = readRows
+			described.OmitsUnreadRows = true
 		}
 	}
 	if err != nil {
@@ -319,7 +325,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	if !described.canRefuse() {
 		return *described, nil
 	}
-	isVerifiable := described.CoveredGroups.IsAll()
+	isVerifiable := described.isComplete()
 	if isVerifiable && len(described.GroupColumns) == 0 {
 		isVerifiable, err = newLandingScanner(keys.querier, root.Table).isCheap(ctx, described.ListedRows.FormatSQL())
 	}
@@ -333,7 +339,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	}
 	insertPairs, err := hashVersions(root, written.inserted, filter.All(), func(row []value) hashPair { return bound.hashInsert(row, r.clock) })
 	described.InsertHashes = newHashPairList(slices.DeleteFunc(insertPairs, func(pair hashPair) bool {
-		return described.CoveredGroups.IsAll() && len(described.RowHashes.selectPairs(pair[:keyHashBytes])) == 0
+		return described.isComplete() && len(described.RowHashes.selectPairs(pair[:keyHashBytes])) == 0
 	}))
 	if err == nil && !described.CoveredGroups.IsAll() && !written.isTruncated {
 		err = bound.setMaximum(ctx, keys)

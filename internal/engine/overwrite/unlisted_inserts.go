@@ -76,7 +76,7 @@ func (r *Recorder) HasUnverifiedInserts() bool {
 // VerifyInserts lets each insert so far pass if the rows that it may restore still exist. querier is in the transaction
 // that made the inserts, or sees none of its writes. testRemoval can be nil. It uses neither unless an insert needs that.
 func (r *Recorder) VerifyInserts(ctx context.Context, querier catalog.Querier, testRemoval RemovalTest) error {
-	err := r.verifySearchedRows(ctx, querier)
+	err := r.verifySearchedRows(ctx, querier, testRemoval)
 	if err != nil {
 		return err
 	}

@@ -27,12 +27,28 @@ const (
 type equality struct {
 	columnName string
 	identity   string
-	// ignoresCase is true if that holds only for lower() or upper() of the column.
-	ignoresCase bool
+	// isInexact is true if a unique index may not see that equality: it is of lower() or upper() of the column, or it holds for NULL.
+	isInexact bool
 }
 
 func (a *access) addEquality(columnName, identity string) {
 	a.equalities = append(a.equalities, equality{columnName: columnName, identity: identity})
+}
+
+// selectsByUniqueKey reports whether the scan equates each column of a unique key with some value.
+func (a *access) selectsByUniqueKey() bool {
+	var names []string
+	for _, current := range a.equalities {
+		if !current.isInexact {
+			names = append(names, current.columnName)
+		}
+	}
+	return slices.ContainsFunc(a.table.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(names, key) })
+}
+
+// addNullEquality is addEquality for a column of a table, and a comparison under which two NULLs are equal.
+func (c *column) addNullEquality(identity string) {
+	c.access.equalities = append(c.access.equalities, equality{c.attribute.Name, identity, !c.attribute.IsNotNull})
 }
 
 func trimCasePrefix(identity string) string {
@@ -40,8 +56,8 @@ func trimCasePrefix(identity string) string {
 }
 
 // listEquatedColumns returns the sorted columns that the scan equates with the values of each of inserts that it has
-// an equality with. caseInsensitiveColumns has those in which the case can differ.
-func (a *access) listEquatedColumns(inserts []*write) (columns, caseInsensitiveColumns []string) {
+// an equality with. inexactColumns has those that can be NULL, or differ in case.
+func (a *access) listEquatedColumns(inserts []*write) (columns, inexactColumns []string) {
 	isFirst := true
 	for _, insert := range inserts {
 		var names []string
@@ -51,8 +67,8 @@ func (a *access) listEquatedColumns(inserts []*write) (columns, caseInsensitiveC
 				continue
 			}
 			names = sliceset.Add(names, current.columnName)
-			if current.ignoresCase || inserted.identity != current.identity {
-				caseInsensitiveColumns = sliceset.Add(caseInsensitiveColumns, current.columnName)
+			if current.isInexact || inserted.identity != current.identity {
+				inexactColumns = sliceset.Add(inexactColumns, current.columnName)
 			}
 		}
 		if len(names) > 0 && isFirst {
@@ -63,7 +79,7 @@ func (a *access) listEquatedColumns(inserts []*write) (columns, caseInsensitiveC
 		}
 	}
 	slices.Sort(columns)
-	return columns, caseInsensitiveColumns
+	return columns, inexactColumns
 }
 
 // recordEqualities takes a conjunct, or nil. restricted has the columns whose rows it can reject.
@@ -109,7 +125,7 @@ func (a *analyzer) recordSubtraction(left, right, output *relation) {
 	for index, found := range right.columns {
 		output.columns[index].identity = a.identifyColumn(left.columns[index])
 		if found.isPushable {
-			found.access.addEquality(found.attribute.Name, output.columns[index].identity)
+			found.addNullEquality(output.columns[index].identity)
 		}
 	}
 }

@@ -10,9 +10,9 @@ import (
 )
 
 func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *relation {
+	accessCount := len(a.accesses)
 	env = a.enterLevel(statement.WithClause, env)
 	source := &relation{}
-	accessCount := len(a.accesses)
 	if statement.SelectStmt != nil {
 		source = a.analyzeStatement(statement.SelectStmt, env)
 		source.markAll()
@@ -25,7 +25,7 @@ func (a *analyzer) analyzeInsert(statement *pg.InsertStmt, env environment) *rel
 	env.scope.addItems(newItemScope(target))
 	conflict := statement.OnConflictClause
 	if target.base != nil {
-		a.markInsertSource(statement.SelectStmt.GetSelectStmt(), source, sourceAccesses, target.base.table)
+		a.markInsertSource(statement, source, sourceAccesses, target.base.table)
 		// A view's condition does not limit the rows that an insert can collide with.
 		if target.base.conjuncts, target.base.kind = nil, accessNone; conflict != nil {
 			target.base.kind = accessScan

@@ -42,54 +42,6 @@ func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env e
 	}
 }
 
-// markInsertSource takes the source of an insert into target, and its accesses. It sets decidesNoInsert for the scans of target
-// in its FROM clause and in the subqueries that are its values, because fewer rows there give no further row. With HAVING they can, in the same group.
-func (a *analyzer) markInsertSource(source *pg.SelectStmt, output *relation, accesses []*access, target *tableDefinition) {
-	isAggregate := func(node any) bool {
-		call, isCall := node.(*pg.FuncCall)
-		return isCall && a.canCall(call, func(function *functionDefinition) bool { return function.IsAggregate })
-	}
-	var names []*pg.RangeVar
-	hasAggregateArgument := false
-	syntax.Walk(slices.Concat(source.GetTargetList(), source.GetValuesLists()), func(node any) bool {
-		link, isLink := node.(*pg.SubLink)
-		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-			names = append(names, listInnerTables(link.Subselect.GetSelectStmt().GetFromClause())...)
-		}
-		call, isCall := node.(*pg.FuncCall) // A function can return a set.
-		hasAggregateArgument = hasAggregateArgument || isCall && syntax.Contains(call.Args, isAggregate)
-		return !isLink && !isCall
-	})
-	fromNames := listInnerTables(source.GetFromClause())
-	if source.GetHavingClause() == nil && !hasAggregateArgument {
-		names = append(names, fromNames...)
-	}
-	for _, current := range accesses {
-		current.decidesNoInsert = current.decidesNoInsert || current.table.RootOID == target.RootOID && slices.Contains(names, current.location.Name)
-	}
-	for _, value := range output.columns {
-		if value.access != nil && !value.isStored && slices.Contains(fromNames, value.access.location.Name) {
-			value.access.addEquality(value.attribute.Name, a.identifyColumn(value))
-		}
-	}
-}
-
-// listInnerTables returns the tables among items, and in the sides of their joins that are never null-extended.
-func listInnerTables(items []*pg.Node) (names []*pg.RangeVar) {
-	for _, item := range items {
-		join := item.GetJoinExpr()
-		switch {
-		case item.GetRangeVar() != nil:
-			names = append(names, item.GetRangeVar())
-		case join.GetJointype() == pg.JoinType_JOIN_INNER:
-			names = append(names, listInnerTables([]*pg.Node{join.Larg, join.Rarg})...)
-		case join.GetJointype() == pg.JoinType_JOIN_LEFT:
-			names = append(names, listInnerTables([]*pg.Node{join.Larg})...)
-		}
-	}
-	return names
-}
-
 // listScansBeforeInserts returns the scans of root whose result can decide what the file inserts into it.
 func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access) {
 	var insertIndexes []int
@@ -121,11 +73,11 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 	var searchedRows []filter.Filter
 	for _, scan := range scans {
 		searchedRows = append(searchedRows, scan.getLiteralFilter())
-		if scan.isArbiter || scan.decidesNoInsert {
+		if scan.isArbiter || scan.decidesNoInsert || a.isSourceOfLoop(scan, a.writeSets[root.OID].inserts) {
 			continue
 		}
-		columns, caseInsensitiveColumns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
-		exactColumns := sliceset.Subtract(columns, caseInsensitiveColumns)
+		columns, inexactColumns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
+		exactColumns := sliceset.Subtract(columns, inexactColumns)
 		if !slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(exactColumns, key) }) {
 			inserts.Searches = addSearch(inserts.Searches, scan, columns)
 		}
@@ -150,7 +102,9 @@ func addSearch(searches []overwrite.Search, scan *access, equatedColumns []strin
 	}
 	search := &searches[index]
 	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
-	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
+	if !scan.selectsByUniqueKey() { // Any column can then decide, as in HAVING, whether a row counts as found.
+		search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
+	}
 	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)
 	if scan.isOutputCompared {
 		search.TestedColumns = sliceset.Add(search.TestedColumns, scan.columns...)

@@ -27,7 +27,7 @@ func (a *Analysis) describeTracedScans(result *footprint.Footprint) {
 }
 
 // countScans returns numbers by root OID. scanCounts has all scans and undone writes, and
-// hiddenCounts the scans that are not in the plan of an analyzed statement.
+// hiddenCounts the scans that are not in the plan of an analyzed statement or of a foreign key's check.
 func (a *Analysis) countScans(recorded *trace.Trace) (scanCounts, hiddenCounts map[uint32]int64) {
 	scanCounts = map[uint32]int64{}
 	hiddenCounts = map[uint32]int64{}
@@ -41,7 +41,7 @@ func (a *Analysis) countScans(recorded *trace.Trace) (scanCounts, hiddenCounts m
 		isAnalyzed := query.IsStep && a.rootSites[a.tracer.origins[query.Label]].opaqueReason == ""
 		for _, scan := range query.Scans {
 			table := a.catalog.FindTable(scan.Schema, scan.Name)
-			if table != nil && !isAnalyzed && !query.IsInternal {
+			if table != nil && !isAnalyzed && !query.IsInternal && !query.IsForeignKeyCheck {
 				hiddenCounts[table.RootOID]++
 			}
 		}

@@ -154,6 +154,7 @@ func parsePlan(text, callStack, stepSQL string) (*Query, error) {
 		return nil, nil //nolint:nilnil // There is nothing to record.
 	}
 	reader.query.ContainsXmax = strings.Contains(text, "xmax")
+	reader.query.IsForeignKeyCheck = strings.HasPrefix(report.SQL, "SELECT 1 FROM ") && strings.HasSuffix(report.SQL, " FOR KEY SHARE OF x")
 	reader.query.IsCopy = strings.HasPrefix(report.SQL, CopyPrefix)
 	// An SQL-standard function body has no text, and neither has the step of the deferred triggers.
 	reader.query.IsStep = report.SQL == stepSQL && stepSQL != ""

@@ -12,6 +12,8 @@ type Query struct {
 	IsStep bool
 	// IsInternal is true for a statement of one of pgland's own functions.
 	IsInternal bool
+	// IsForeignKeyCheck is true for the statement with which PostgreSQL checks a foreign key.
+	IsForeignKeyCheck bool
 	// ContainsXmax is true if the text of the plan contains the name of that system column.
 	ContainsXmax bool
 	// IsCopy is true for a statement that starts with [CopyPrefix].
