@@ -27,7 +27,7 @@ A change that deletes and inserts without a unique key must repeat all of the re
 The first version refused two ledger proposals of the corpus, whose inserts have a new transfer's identifier and so never equalled the rehearsal's. Foreign keys did not show that column, but its values do.
 
 My own review then found that it missed a search through a temporary table, by `lower()` of a unique column, or by a timestamp alone.
-The generated cases found a changed column that only `FILTER` tests. A second tester found `EXCEPT` with `NULL` in a unique key, a subquery that computes the key of `ON CONFLICT`, and false refusals of sources in `WITH`, subqueries and loops.
+The generated cases found a changed column that only `FILTER` tests. A second tester found `EXCEPT` with `NULL` in a unique key, a subquery that computes the key of `ON CONFLICT`, a status that is tested outside the scan, the `RETURNING` list or trigger of an earlier `UPDATE`, and false refusals of sources in `WITH`, subqueries and loops.
 Each loss was in an exemption by analysis, and none in the comparison.
 
 **Open.** An unconditional insert can restore a key of a large table. Refusing each key that the rehearsal did not insert would refuse plain inserts beside any delete, and a watch of those keys would have to replay

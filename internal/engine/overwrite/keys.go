@@ -134,7 +134,7 @@ func (k *insertedKey) selectValues(row []value) (values []value) {
 func (k *insertedKey) hashValues(values []value) (hash uint64, canCollide bool) {
 	var encoded []byte
 	for position, cell := range values {
-		if cell.isNull && k.isExact {
+		if cell.isNull && !k.hasCustomEquality {
 			return 0, false
 		}
 		canonical, isCanonical := k.columns[position].class.Canonicalize([]byte(cell.text))
@@ -262,7 +262,8 @@ func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
 		if r.Baseline != nil && key.rehearsed == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
 			key.rehearsed = &KeyBaseline{}
 		}
-		if r.Baseline == nil && r.mayRead(root) || key.rehearsed != nil && key.rehearsed.canRefuse() {
+		// Under a custom equality, even a plain insert can have the values of another row.
+		if r.Baseline == nil && (r.mayRead(root) || key.hasCustomEquality) || key.rehearsed != nil && key.rehearsed.canRefuse() {
 			keys = append(keys, key)
 		}
 	}

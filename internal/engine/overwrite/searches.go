@@ -39,7 +39,7 @@ func newLandingScanner(querier catalog.Querier, root *catalog.Table) *keySearch 
 type Search struct {
 	// EquatedColumns lists columns in which each row that they find has the inserted values.
 	EquatedColumns []string `json:"equated_columns,omitempty"`
-	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read in rows that no unique key selects.
+	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read.
 	TestedColumns []string `json:"tested_columns,omitempty"`
 	UsedColumns   []string `json:"-"`
 	// Rows covers the rows that they find in any execution. Only a rehearsal needs it.

@@ -47,6 +47,8 @@ type access struct {
 	isArbiter bool
 	// isOutputCompared is true in the subquery of IN, ANY, ALL or ARRAY, and in the right operand of EXCEPT.
 	isOutputCompared bool
+	// hasReturning is true for the target of a statement with RETURNING.
+	hasReturning bool
 	// decidesNoInsert is true if the absence of a row cannot cause an insert.
 	decidesNoInsert bool
 	// equalities lists values that the columns of each row have. See [column.identity].

@@ -35,17 +35,6 @@ func (a *access) addEquality(columnName, identity string) {
 	a.equalities = append(a.equalities, equality{columnName: columnName, identity: identity})
 }
 
-// selectsByUniqueKey reports whether the scan equates each column of a unique key with some value.
-func (a *access) selectsByUniqueKey() bool {
-	var names []string
-	for _, current := range a.equalities {
-		if !current.isInexact {
-			names = append(names, current.columnName)
-		}
-	}
-	return slices.ContainsFunc(a.table.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(names, key) })
-}
-
 // addNullEquality is addEquality for a column of a table, and a comparison under which two NULLs are equal.
 func (c *column) addNullEquality(identity string) {
 	c.access.equalities = append(c.access.equalities, equality{c.attribute.Name, identity, !c.attribute.IsNotNull})

@@ -50,13 +50,14 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 		insertIndexes = sliceset.Add(insertIndexes, listChangeIndexes(insert.target.site)...)
 		hasInsertInTrigger = hasInsertInTrigger || insert.target.site.runsInTrigger
 	}
+	scansTriggerWrite := a.scansTriggerWrite(root)
 	for _, current := range a.accesses {
 		canDecideInsert := current.site.runsInStatement || current.site.isBeforeTrigger || hasInsertInTrigger
 		if current.kind != accessScan || current.table.RootOID != root.OID || !canDecideInsert {
 			continue
 		}
-		// Only the RETURNING list of a top-level UPDATE or DELETE shows whether it found a row.
-		isTopLevelTarget := current.isPlainTarget && !current.isUnwritten && !current.isNested
+		// Only RETURNING or a trigger can show a later statement whether a top-level UPDATE or DELETE found a row.
+		isTopLevelTarget := current.isPlainTarget && !current.isUnwritten && !current.isNested && !current.hasReturning && !scansTriggerWrite
 		precedesInsert := func(scanIndex int) bool {
 			return slices.ContainsFunc(insertIndexes, func(index int) bool { return index == scanIndex || index > scanIndex && !isTopLevelTarget })
 		}
@@ -65,6 +66,19 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 		}
 	}
 	return scans
+}
+
+// scansTriggerWrite reports whether a statement of the file scans a table other than root that a trigger writes.
+func (a *analyzer) scansTriggerWrite(root *catalog.Table) bool {
+	isWritten := map[uint32]bool{}
+	for _, current := range a.writes {
+		if current.target.site.runsInTrigger && current.target.table.RootOID != root.OID {
+			isWritten[current.target.table.RootOID] = true
+		}
+	}
+	return len(isWritten) > 0 && slices.ContainsFunc(a.accesses, func(current *access) bool {
+		return current.kind == accessScan && current.site.runsInStatement && isWritten[current.table.RootOID]
+	})
 }
 
 // describeSearches completes inserts, which describes those into root.
@@ -102,9 +116,7 @@ func addSearch(searches []overwrite.Search, scan *access, equatedColumns []strin
 	}
 	search := &searches[index]
 	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
-	if !scan.selectsByUniqueKey() { // Any column can then decide, as in HAVING, whether a row counts as found.
-		search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
-	}
+	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
 	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)
 	if scan.isOutputCompared {
 		search.TestedColumns = sliceset.Add(search.TestedColumns, scan.columns...)

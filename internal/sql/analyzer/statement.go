@@ -140,6 +140,9 @@ func (a *analyzer) analyzeReturning(targets []*pg.Node, target *relation, isUnch
 	if len(targets) == 0 {
 		return &relation{}
 	}
+	if target.base != nil {
+		target.base.hasReturning = true
+	}
 	for _, current := range target.columns {
 		if current.access != nil && !isUnchanged(current.attribute.Name) {
 			previous := *current
