@@ -6,8 +6,10 @@ Found by an independent model tester.
 
 **Cause.** The returned key is reserved during the session, so the row lands below customers' later rows. Keys were ordered only among the session's own.
 
-**Fix.** If the insert's own code, or that of a later write, reads the table and can order by the key, the file first asserts that no row has a higher one.
-Any `ORDER BY`, `min` or `max` beside a read of that column counts, as do an inequality on it and dynamic SQL. Reads need nothing, because their results are asserted.
+**Fix.** If the insert's own code, or that of a later write, uses an order and reads that table or one that the session has written since, the file first asserts that no row has a higher key.
+`ORDER BY`, `min`, `max`, an inequality without a constant operand, and dynamic SQL count, whatever their columns. Reads need nothing, because their results are asserted.
+
+Failed attempt: requiring that the code names the key's column. A second tester passed that by an alias, by `>= ALL`, and by a copy of the key in another table.
 
 Rejected: that assertion after every lock. An ORM's `select_for_update` and `create` would then never land on a busy table. So a consumer that polls `id > last_id` can still miss a row with a reserved key, which the file shows as a literal.
 

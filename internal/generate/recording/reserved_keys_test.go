@@ -21,10 +21,13 @@ func TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest(t *testing.T) {
 	const addCart = `INSERT INTO carts (buyer) VALUES ('session') RETURNING id \gset` + "\n"
 	const customerSQL = `INSERT INTO carts (buyer) VALUES ('customer'); INSERT INTO postings (amount) VALUES (5)`
 	for name, script := range map[string]string{
-		"max":           addCart + `INSERT INTO gifts SELECT max(id) FROM carts;`,
-		"a view":        addCart + `INSERT INTO gifts TABLE last_cart;`,
-		"an inequality": addCart + `INSERT INTO gifts SELECT id FROM carts c WHERE NOT EXISTS (SELECT FROM carts WHERE id > c.id);`,
-		"a trigger":     `INSERT INTO postings (amount) VALUES (100) RETURNING id;`,
+		"max":               addCart + `INSERT INTO gifts SELECT max(id) FROM carts;`,
+		"a view":            addCart + `INSERT INTO gifts TABLE last_cart;`,
+		"an inequality":     addCart + `INSERT INTO gifts SELECT id FROM carts c WHERE NOT EXISTS (SELECT FROM carts WHERE id > c.id);`,
+		"ALL":               addCart + `INSERT INTO gifts SELECT id FROM carts WHERE id >= ALL (SELECT id FROM carts);`,
+		"an alias":          addCart + `WITH numbers AS (SELECT id AS n FROM carts) INSERT INTO gifts SELECT n FROM numbers a WHERE NOT EXISTS (SELECT FROM numbers b WHERE b.n > a.n);`,
+		"a copy of the key": addCart + `INSERT INTO gifts VALUES (:id); INSERT INTO gifts SELECT max(cart_id) FROM gifts;`,
+		"a trigger":         `INSERT INTO postings (amount) VALUES (100) RETURNING id;`,
 	} {
 		f.run(name+" after a customer's insert", func(_ *testing.T, b *testBranch) {
 			b.runPsql(script)

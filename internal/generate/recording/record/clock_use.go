@@ -18,7 +18,7 @@ type clockUse struct {
 	reads                           map[columnRead]bool
 	readRelations, writtenRelations map[string]bool
 	mayTruncate                     bool
-	orderings                       orderings
+	usesOrder                       bool
 	// clockVariables has the function and the name of each variable that is assigned the clock.
 	clockVariables map[[2]string]bool
 	// rowNames has the relations, aliases and variables whose name can denote a whole row.
@@ -97,7 +97,7 @@ func (u *clockUse) addUnknownCode() {
 	u.reads[columnRead{column: anyName}] = true
 	u.writtenRelations[anyName] = true
 	u.mayTruncate = true
-	u.orderings.sortsRows = true
+	u.usesOrder = true
 }
 
 func (u *clockUse) listFamily(relation string) []string {
@@ -114,7 +114,7 @@ func (u *clockUse) markVisit(visit clockVisit) bool {
 // addTree modifies root.
 func (u *clockUse) addTree(root any, scope clockScope) {
 	syntax.Walk(root, func(node any) bool {
-		u.orderings.addNode(node)
+		u.usesOrder = u.usesOrder || usesOrder(node)
 		return !u.addExpression(node, scope) && !u.addStatement(node, scope)
 	})
 }

@@ -31,11 +31,12 @@ type builder struct {
 	unasserted *unassertedValues
 	// lastWriteNumber is the Number of the last committed write.
 	lastWriteNumber int
-	// orderingWrites is empty unless the file pins a value.
-	orderingWrites []orderingWrite
-	steps          []Step
-	text           strings.Builder
-	lineCount      int
+	// analyzedWrites is empty unless the file pins a value. lastOrderingNumbers caches findLastOrderingWrite.
+	analyzedWrites      []analyzedWrite
+	lastOrderingNumbers map[*columnDefinition]int
+	steps               []Step
+	text                strings.Builder
+	lineCount           int
 	// lastLines holds the last line of the text of each of steps.
 	lastLines []int
 	problems  []model.RecordProblem
@@ -123,7 +124,8 @@ func (b *builder) locateWrites(entries []*Entry) {
 	}
 	b.generated.locatePins(writes)
 	if len(b.generated.lastPinNumbers) > 0 {
-		b.orderingWrites = b.generated.schema.listOrderingWrites(writes)
+		b.analyzedWrites = b.generated.schema.analyzeWrites(writes)
+		b.lastOrderingNumbers = map[*columnDefinition]int{}
 	}
 	if len(writes) == 0 {
 		b.addProblem(nil, errors.New("the record has no committed write"))

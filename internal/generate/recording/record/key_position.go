@@ -5,6 +5,7 @@ package record
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,69 +14,88 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// orderings are the uses of an order of values in some code.
-type orderings struct {
-	// sortsRows is true for ORDER BY, min and max, which can use any column under another name.
-	sortsRows bool
-	// comparedColumns are the operands of inequalities.
-	comparedColumns []string
-}
-
-func (o *orderings) addNode(node any) {
+// usesOrder reports whether node can compare two stored values by their order. A comparison with
+// a constant selects rows as any other condition does, and the file asserts their count.
+func usesOrder(node any) bool {
+	isInequality := func(names []*pg.Node) bool {
+		_, name := syntax.SplitName(names)
+		return strings.ContainsAny(name, "<>") && !slices.Contains([]string{"<>", "->", "->>", "#>", "#>>"}, name) || strings.Contains(name, "BETWEEN")
+	}
 	switch node := node.(type) {
-	case *pg.SortBy, *pg.MinMaxExpr:
-		o.sortsRows = true
+	case *pg.SortBy:
+		return true
 	case *pg.FuncCall:
 		_, name := syntax.SplitName(node.Funcname)
-		o.sortsRows = o.sortsRows || name == "min" || name == "max"
+		return name == "min" || name == "max"
+	case *pg.MinMaxExpr:
+		return countVariableOperands(node.Args...) > 1
+	case *pg.SubLink:
+		return isInequality(node.OperName)
 	case *pg.A_Expr:
-		if _, name := syntax.SplitName(node.Name); slices.Contains([]string{"<", "<=", ">", ">="}, name) || strings.Contains(name, "BETWEEN") {
-			syntax.Walk(node, o.addComparedColumn)
+		return isInequality(node.Name) && countVariableOperands(node.Lexpr, node.Rexpr) > 1
+	}
+	return false
+}
+
+func countVariableOperands(operands ...*pg.Node) (count int) {
+	for _, operand := range operands {
+		if syntax.Contains(operand, func(node any) bool {
+			switch node.(type) {
+			case *pg.ColumnRef, *pg.ParamRef, *pg.FuncCall:
+				return true
+			}
+			return false
+		}) {
+			count++
 		}
 	}
+	return count
 }
 
-func (o *orderings) addComparedColumn(node any) bool {
-	if reference, isReference := node.(*pg.ColumnRef); isReference {
-		_, name := syntax.SplitName(reference.Fields)
-		o.comparedColumns = append(o.comparedColumns, name)
-	}
-	return true
-}
-
-// canOrderBy reports whether the code of u can depend on the order of the values in column.
-func (u *clockUse) canOrderBy(column *columnDefinition) bool {
-	if !u.readRelations[anyName] && !slices.ContainsFunc(u.listFamily(column.table), func(relation string) bool { return u.readRelations[relation] }) {
-		return false
-	}
-	for read := range u.reads {
-		if u.orderings.sortsRows && (read.column == column.name || read.column == anyName) {
-			return true
-		}
-	}
-	return slices.Contains(u.orderings.comparedColumns, column.name)
-}
-
-// orderingWrite is a committed write that uses some order.
-type orderingWrite struct {
+// analyzedWrite is a committed write and what its code can do.
+type analyzedWrite struct {
 	number int
 	use    *clockUse
 }
 
-// listOrderingWrites returns those of writes that use an order.
-func (s *Schema) listOrderingWrites(writes []*Entry) (found []orderingWrite) {
+func (s *Schema) analyzeWrites(writes []*Entry) (analyzed []analyzedWrite) {
 	for _, entry := range writes {
-		use := s.findClockUse(entry)
-		if use.orderings.sortsRows || len(use.orderings.comparedColumns) > 0 {
-			found = append(found, orderingWrite{entry.Number, use})
-		}
+		analyzed = append(analyzed, analyzedWrite{entry.Number, s.findClockUse(entry)})
 	}
-	return found
+	return analyzed
 }
 
-// isOrderUsedFrom reports whether the committed write with this number, or a later one, can depend on the order of column.
+// findLastOrderingWrite returns the number of the last write that uses an order and reads a table that can have the keys
+// of column: its own, or one that the session has written since the write firstNumber. It returns 0 if there is none.
+func (b *builder) findLastOrderingWrite(firstNumber int, column *columnDefinition) (lastNumber int) {
+	hasKeys := map[string]bool{}
+	for _, write := range b.analyzedWrites {
+		if write.number < firstNumber {
+			continue
+		}
+		if write.number == firstNumber {
+			for _, relation := range write.use.listFamily(column.table) {
+				hasKeys[relation] = true
+			}
+		}
+		for relation := range write.use.readRelations {
+			if write.use.usesOrder && (relation == anyName || hasKeys[relation] || hasKeys[anyName]) {
+				lastNumber = write.number
+			}
+		}
+		maps.Copy(hasKeys, write.use.writtenRelations)
+	}
+	return lastNumber
+}
+
+// isOrderUsedFrom reports whether the write number, which pins a key of column, or a later one can depend on the order of such keys.
 func (b *builder) isOrderUsedFrom(number int, column *columnDefinition) bool {
-	return slices.ContainsFunc(b.orderingWrites, func(write orderingWrite) bool { return write.number >= number && write.use.canOrderBy(column) })
+	lastNumber, isKnown := b.lastOrderingNumbers[column]
+	if !isKnown {
+		lastNumber = b.findLastOrderingWrite(number, column)
+		b.lastOrderingNumbers[column] = lastNumber
+	}
+	return lastNumber >= number
 }
 
 // formatKeyPositionAssertions returns the statements that must precede entry, whose insert has pins.
