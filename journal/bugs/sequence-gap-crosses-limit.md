@@ -13,3 +13,7 @@ Found by reading the code.
 **Cost.** One more catalog query for each range, and at most one more restart near a power of ten. Not measured.
 
 **Tests.** `TestGapOfARangeCrossesNoLimitThatPlainSQLKeeps` in internal/engine/shadow and internal/engine/landing. `TestGapAddsNoDigitAfterCustomersHaveReachedARange` is an expected failure.
+
+## Repairs
+
+An independent model tester found that repairs draw further values, which passed a digit under `lpad`, and the last partition. A range now ends with the partitions, and before a further digit if code formats its values. Reaching that end declines the strategy (`TestRepairsDrawNoIdentifierBeyondALimitThatPlainSQLKeeps`). A sequence without a range has no such end.

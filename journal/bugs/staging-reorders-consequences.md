@@ -13,3 +13,11 @@ Found by an independent model tester.
 **Cost.** Such changes land in place or as a series, or are refused. The most ordinary are a recount in a batch loop, and a table with a cascade and a `SET NULL` to one parent. The share was not measured.
 
 **Tests.** consequence_order_test.go in internal/engine/shadow, and `TestOrderedWritesEqualPlainSQL`.
+
+## The next tester
+
+An independent model tester found six more, all in the values between two trigger updates. A debit and a credit of two statements, or of two inserts of one call, ran in another order under a `CHECK`. A column trigger missed another update of its row, and a delete trigger a credit. A nested trigger numbered a sorted update by key.
+
+The first rules asked whether the rows had an order, and missed further sources of one. They no longer ask. Guards allow several updates of one row only if they are equal, or commute and fire no trigger. Under a `CHECK`, that constraint must be a bound and the amounts must have one sign. A cascade may write an action's target only if it precedes every call.
+
+The same tester showed false declines. `total - OLD.amount + NEW.amount`, a `CASE` of additions, and a cascade beside a `SET NULL` without a trigger are staged again. For the last, the count of updates follows one of the orders that PostgreSQL can have. `coalesce(total, 0) + x` and a domain stay declined, because a NULL or the domain's constraint shows the order.

@@ -268,7 +268,6 @@ func (b *batchBlock) addUnbatchedWrite(ctx context.Context, write *unbatchedWrit
 		err = b.addOverflowGuard(ctx, target, write.keyMargin)
 	}
 	b.isInterleaved = true
-	b.hasRowOrder = write.isOrdered
 	if err == nil {
 		err = b.addDataStatement(ctx, sql)
 	}

@@ -36,6 +36,8 @@ func (b *stagingBatch) queueStep(step boundStep, readRows func(pgx.Rows) error, 
 		// A table's constraint is violated only by a row that the step writes.
 		mayBeEager := slices.Contains(b.job.eagerSteps, step.Step) && (failure == nil || failure.TableName == "")
 		mayBeEager = mayBeEager || (slices.Contains(b.job.reorderedSteps, step.Step) && pgerrcode.IsDataException(refusal.SQLState))
+		// A range ends before its sequence, and repairs use up its values.
+		mayBeEager = mayBeEager || (refusal.SQLState == pgerrcode.SequenceGeneratorLimitExceeded && len(b.job.rangedSequenceOIDs) > 0)
 		if refusal.Reason == model.ReasonSQLError && (!routine.IsCausedByData(refusal.SQLState) || mayBeEager || b.job.mayFailByTime(failure)) {
 			declination := newDeclination("that fails: %s", refusal.FormatQuotableMessage())
 			declination.SQLState = refusal.SQLState

@@ -4,8 +4,8 @@ package shadow
 // Staging runs them depth first, each for all rows. That gives the same result if:
 //
 //  1. Of two writes or foreign key checks of one table, either the order does not matter, or the first has a lower level.
-//  2. A trigger action reads no table that the statement's consequences write, except the rows of the cascade that has fired it.
-//  3. Nothing else writes the target of an action, unless the action only adds to a column that nothing reads.
+//  2. A trigger action reads no table that the statement's consequences write, except by cascades that precede each of its calls.
+//  3. The same holds for its target, which other actions may write only if all add to columns that nothing reads in between.
 //
 // The writes of a batch loop, and those of a statement with an action in a BEFORE trigger, count as consequences.
 
@@ -36,8 +36,8 @@ type statementOrder struct {
 	isInterleaved bool
 	// isInBeforeTrigger is true while the inserts of a BEFORE trigger are added.
 	isInBeforeTrigger bool
-	// hasRowOrder is true if ORDER BY, a window, UNION ALL, earlier statements or a loop's batches can order the statement's rows.
-	hasRowOrder bool
+	// hasIntendedOrder is analyzedSQL.hasIntendedOrder for any write of the statement.
+	hasIntendedOrder bool
 }
 
 // listStatementWrites returns the writes of the own rows of root by the current statement and its consequences.
@@ -71,23 +71,31 @@ func (p *planner) checkCascadeOrder(ctx context.Context, key foreignKey, child *
 
 // commutesWithKey is true if the result is the same whether write of child precedes or follows the action or the check of key.
 func (p *planner) commutesWithKey(ctx context.Context, child *table, write ownWrite, key foreignKey) (bool, error) {
+	// PostgreSQL's order of a delete and a SET NULL of one level follows that of the parents' rows, and shows only in triggers.
+	isSameLevel := write.cascadeLevel == p.cascadeLevel+1 && p.cascadeLevel < unorderedLevel && !p.isInterleaved && p.isCascading(key)
 	switch {
-	case write.deletes:
-		return len(write.columns) == 0 && key.OnDelete == actionCascade, nil
+	case write.deletes && key.OnDelete == actionCascade:
+		return len(write.columns) == 0, nil
 	case child.includesColumn(write.columns, key.ChildColumns):
 		return false, nil
 	case !p.isCascading(key):
-		return true, nil
-	case key.OnDelete == actionCascade:
+		return !write.deletes, nil
+	case !isSameLevel && (write.deletes || key.OnDelete == actionCascade):
 		return false, nil
 	}
-	triggers, err := p.inspectTriggers(ctx, child, p.program.Catalog.ListLeaves(child.OID),
-		routine.Writes{Updates: true, AssignedColumns: slices.Concat(write.columns, key.ClearedColumns)})
-	return !slices.ContainsFunc(triggers, func(trigger *routine.Trigger) bool { return len(trigger.TimestampColumns) == 0 }), err
+	isRead, err := p.hasReadingTrigger(ctx, child, routine.Writes{
+		Updates: true, Deletes: write.deletes || key.OnDelete == actionCascade, AssignedColumns: slices.Concat(write.columns, key.ClearedColumns),
+	})
+	return !isRead, err
 }
 
 // checkActionOrder follows the last consequence of a statement, and enforces rules 2 and 3.
 func (p *planner) checkActionOrder(ctx context.Context) error {
+	if p.hasIntendedOrder && slices.ContainsFunc(p.generations, func(generated generation) bool {
+		return generated.position > p.firstPosition && !generated.isModificationTime
+	}) {
+		return errSortedGeneration
+	}
 	actions := slices.DeleteFunc(slices.Clone(p.triggerActions), func(action triggerAction) bool {
 		return action.position < p.firstPosition || !p.isActionExpected(action)
 	})
@@ -97,13 +105,11 @@ func (p *planner) checkActionOrder(ctx context.Context) error {
 			return err
 		}
 		isDependent := slices.ContainsFunc(action.ReadTables, func(read *catalog.Table) bool { return p.isWrittenBeside(action, read, true) })
-		if isObserved || !action.IsAdditive {
-			// addInterleavingGuards covers the actions of one position.
-			isDependent = isDependent || p.isWrittenBeside(action, action.Target, false) ||
-				slices.ContainsFunc(actions, func(other triggerAction) bool {
-					return other.Target == action.Target && other.position != action.position
-				})
-		}
+		// addSharedRowGuard covers the actions of one position.
+		sharesTarget := slices.ContainsFunc(actions, func(other triggerAction) bool {
+			return other.Target == action.Target && other.position != action.position
+		})
+		isDependent = isDependent || p.isWrittenBeside(action, action.Target, false) || (sharesTarget && (isObserved || !action.IsAdditive))
 		if isDependent {
 			return unsupported.New(unsupported.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
 		}
@@ -122,8 +128,9 @@ func (p *planner) isWrittenBeside(action triggerAction, root *catalog.Table, inc
 		if p.statementIndexes[write.position-1] == analyzer.InTrigger {
 			return includesActions
 		}
-		hasFiredAction := write.position == action.position && write.cascadeLevel < unorderedLevel
-		return p.isInterleaved || (write.cascadeLevel > 0 && !hasFiredAction)
+		// The triggers of a cascade's rows fire after all cascades of that level.
+		precedesCalls := write.position <= action.position && write.cascadeLevel <= action.cascadeLevel && action.cascadeLevel < unorderedLevel
+		return p.isInterleaved || (write.cascadeLevel > 0 && !precedesCalls)
 	})
 }
 

@@ -65,7 +65,22 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 				formatRowTrigger("record_history", "AFTER UPDATE OR DELETE ON comments", `INSERT INTO postings (wallet_id, amount) VALUES (OLD.id, OLD.author_id);`), purgeSQL, "",
 		},
 		"SET NULL and a cascade of one level": {
-			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, 101 - id`), purgeSQL, orderError,
+			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, 101 - id`) +
+				formatRowTrigger("record_history", "AFTER UPDATE ON comments", `INSERT INTO postings (wallet_id) VALUES (OLD.id);`), purgeSQL, orderError,
+		},
+		"SET NULL and a cascade without a trigger": {
+			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`,
+				`id, CASE WHEN id < 9 THEN id WHEN id > 50 THEN id - 50 END`), purgeSQL, "",
+		},
+		"credit of a row whose delete is observed": {
+			usersSQL + formatOwned("profiles") + `ALTER TABLE wallets ADD FOREIGN KEY (id) REFERENCES profiles ON DELETE CASCADE;` +
+				formatRowTrigger("refund", "AFTER DELETE ON users", `UPDATE wallets SET balance = balance + 1 WHERE id = OLD.id + 50;`) +
+				formatRowTrigger("pay_out", "AFTER DELETE ON wallets", `INSERT INTO postings (wallet_id, amount) VALUES (OLD.id, OLD.balance);`), purgeSQL, orderError,
+		},
+		"identifiers below a sorted update's trigger": {
+			`CREATE TABLE receipts (number bigserial PRIMARY KEY, wallet_id int);` + formatRowTrigger("debit", "AFTER UPDATE ON bills", debitWalletSQL) +
+				formatRowTrigger("issue_receipt", "AFTER UPDATE ON wallets", `INSERT INTO receipts (wallet_id) VALUES (NEW.id);`),
+			paySQL + ` FROM (SELECT id FROM bills ORDER BY id DESC) sorted WHERE sorted.id = bills.id`, "in the order of ORDER BY",
 		},
 		"two SET NULL": {
 			usersSQL + formatChild("comments", `editor_id int REFERENCES users ON DELETE SET NULL, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`), purgeSQL, "",
@@ -116,4 +131,65 @@ func TestInlinedFunctionDoesNotReadAWithQuery(t *testing.T) {
 		`CREATE FUNCTION count_bills(wallet int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM bills WHERE wallet_id = wallet';`})
 	const changeSQL = `WITH %s AS (DELETE FROM bills RETURNING *) INSERT INTO postings (wallet_id, amount) SELECT wallet_id, count_bills(wallet_id) FROM %[1]s`
 	f.requireRestrictions(map[string]string{fmt.Sprintf(changeSQL, "bills"): "the name of one of its WITH queries", fmt.Sprintf(changeSQL, "deleted"): ""})
+}
+
+func TestObservedUpdatesOfOneRowAreDeclinedUnlessTheyAreInterchangeable(t *testing.T) {
+	t.Parallel()
+	const (
+		checkSQL  = `ALTER TABLE wallets ADD CHECK (balance >= 0), ADD posting_count int DEFAULT 0;`
+		paySQL    = "-- pgland:overwrite bills.is_paid\nUPDATE bills SET is_paid = true"
+		creditSQL = `UPDATE wallets SET balance = balance + 2 WHERE id = NEW.wallet_id;`
+		countSQL  = `UPDATE wallets SET posting_count = posting_count + 1 WHERE id = NEW.wallet_id;`
+		postSQL   = `INSERT INTO postings (wallet_id, amount) VALUES (NEW.wallet_id, -NEW.id / 100)`
+	)
+	postingTriggerSQL := formatRowTrigger("post", "AFTER INSERT ON postings", `UPDATE wallets SET balance = balance + NEW.amount WHERE id = NEW.wallet_id;`)
+	for name, test := range map[string]struct {
+		triggers   string
+		isDeclined bool
+	}{
+		"debit and credit": {formatRowTrigger("pay", "AFTER UPDATE ON bills", `IF NEW.id > 100 THEN `+creditSQL+` ELSE `+debitWalletSQL+` END IF;`), true},
+		"counter beside a column trigger": {
+			formatRowTrigger("pay", "AFTER UPDATE ON bills", `IF NEW.id <> 5 THEN `+debitWalletSQL+` END IF; IF NEW.id = 5 THEN `+countSQL+` END IF;`) +
+				formatRowTrigger("record", "AFTER UPDATE OF balance ON wallets", `INSERT INTO postings (wallet_id, amount) VALUES (NEW.id, NEW.posting_count);`), true,
+		},
+		"counter beside a constraint": {formatRowTrigger("pay", "AFTER UPDATE ON bills", debitWalletSQL+countSQL), false},
+		"two inserts of one call": {
+			postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`; INSERT INTO postings (wallet_id, amount) VALUES (NEW.wallet_id, NEW.id / 100 * 2);`), true,
+		},
+		"two rows of one insert": {postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`, (NEW.wallet_id, NEW.id / 100 * 2);`), true},
+		"amounts of one sign":    {postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`;`), false},
+		"amounts of both signs": {
+			formatRowTrigger("pay", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = balance + (NEW.id - 50) WHERE id = NEW.wallet_id;`), true,
+		},
+		"constraint that is no bound": {
+			`ALTER TABLE wallets ADD CHECK (balance <> 13);` + postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`;`), true,
+		},
+		"equal amounts": {formatRowTrigger("pay", "AFTER UPDATE ON bills", debitWalletSQL), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: billingSQL + `DELETE FROM bills WHERE id = 100;` + checkSQL + test.triggers})
+			current := f.stage(f.submit(paySQL))
+			f.write(`INSERT INTO bills VALUES (500, 5, false)`)
+			_, err := f.finish(current)
+			if test.isDeclined {
+				assert.ErrorContains(t, err, "cannot be staged")
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestUsualFormsOfACounterAreStaged(t *testing.T) {
+	t.Parallel()
+	for _, assignments := range []string{
+		`balance = balance - OLD.id + NEW.id * 2`, `balance = NEW.id + balance`,
+		`balance = CASE WHEN NEW.id > 50 THEN balance + NEW.id ELSE balance - 1 END`, `balance = balance + NEW.id, is_used = NEW.is_paid`,
+	} {
+		t.Run(assignments, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD is_used bool; UPDATE bills SET wallet_id = 1 + id % 7;` +
+				formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET `+assignments+` WHERE id = NEW.wallet_id;`)})
+			f.requireRestrictions(map[string]string{`UPDATE bills SET is_paid = true`: ""})
+		})
+	}
 }

@@ -88,20 +88,22 @@ func hasIntendedOrder(statement *pg.Node) (isFound bool) {
 	return isFound
 }
 
+var errSortedGeneration = unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings in the order of ORDER BY")
+
 // checkSortedModification takes the generations of an UPDATE, a DELETE or a MERGE, and of its triggers.
 func (p *planner) checkSortedModification(analyzed *analyzedSQL, generations []generation) error {
 	isSorted := analyzed.hasSortedInput || p.readsSortedRows(analyzed)
 	if slices.ContainsFunc(generations, func(generated generation) bool {
 		return !generated.isModificationTime && (analyzed.hasIntendedOrder || (isSorted && generated.isInUpdatedRow))
 	}) {
-		return unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings in the order of ORDER BY")
+		return errSortedGeneration
 	}
 	return nil
 }
 
 // recordRowOrder takes a write of the current statement.
 func (p *planner) recordRowOrder(analyzed *analyzedSQL) {
-	p.hasRowOrder = p.hasRowOrder || (!p.isInConsequence && (analyzed.hasSortedInput || analyzed.hasWindowOrder))
+	p.hasIntendedOrder = p.hasIntendedOrder || (analyzed.hasIntendedOrder && !p.isInConsequence)
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

@@ -48,7 +48,7 @@ func TestClockReadingsOfSeveralStatementsAreDeclined(t *testing.T) {
 		CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz DEFAULT clock_timestamp()); CREATE TABLE receipts (LIKE events INCLUDING ALL);`})
 	const (
 		insertSQL   = `INSERT INTO events SELECT id FROM items;`
-		restriction = "several statements read the clock"
+		restriction = "several statements or cascades read the clock"
 	)
 	f.requireRestrictions(map[string]string{
 		insertSQL + `INSERT INTO events SELECT -id FROM fees`:   restriction,

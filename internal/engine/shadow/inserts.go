@@ -253,7 +253,7 @@ func (p *planner) checkClockOrder() error {
 			isInOrder := first.owner == second.owner && (first.owner.hasOneKey() || !sharesTable)
 			isInOrder = isInOrder || p.precedesRepairedValues(sequenceUse{owner: first.owner, position: first.position}, sequenceUse{owner: second.owner, position: second.position})
 			if first.position < second.position && !isInOrder {
-				return unsupported.New("Use now(), or write those rows with one statement.", "several statements read the clock, and their readings would interleave")
+				return unsupported.New("Use now() or gen_random_uuid() instead. "+unsupported.UseRanges, "several statements or cascades read the clock, and their readings would interleave")
 			}
 		}
 	}

@@ -329,7 +329,7 @@ func (p *planner) rankAnchor(analyzed *analyzedSQL, group []*relational.Read, pi
 	switch {
 	case first.table.isOnlyJoined:
 		return 0
-	case first.fragment != nil && first.fragment.owner.isConstant && (analyzed.needsRepair || p.readsUpdatedTable(analyzed)):
+	case first.fragment != nil && first.fragment.owner.isConstant && analyzed.needsRepair:
 		return 0
 	case first.fragment != nil:
 		rank = 2
@@ -346,14 +346,6 @@ func (p *planner) rankAnchor(analyzed *analyzedSQL, group []*relational.Read, pi
 		}
 	}
 	return rank
-}
-
-// readsUpdatedTable is true if analyzed reads a permanent table that the rehearsal updated. Each write to it would restart the unit of constants.
-func (p *planner) readsUpdatedTable(analyzed *analyzedSQL) bool {
-	return slices.ContainsFunc(analyzed.ListReads(), func(read *relational.Read) bool {
-		root := p.program.Catalog.GetRoot(read.OID)
-		return read.Kind == relational.InputTable && root != nil && p.expected.getWrites(root).Updated > 0
-	})
 }
 
 func (p *planner) causesCycle(analyzed *analyzedSQL, group []*relational.Read, pieces map[*relational.Read][]piece) bool {

@@ -93,7 +93,10 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 			return err
 		}
 		// PostgreSQL's order among the keys is not reproduced, so those that only check come first, and then those that lead to no further level.
-		slices.SortStableFunc(keys, func(first, second foreignKey) int { return p.rankDeletionRule(first) - p.rankDeletionRule(second) })
+		createdKeys := slices.Clone(keys)
+		slices.SortStableFunc(keys, func(first, second foreignKey) int {
+			return p.rankDeletionRule(first, createdKeys) - p.rankDeletionRule(second, createdKeys)
+		})
 		for _, key := range keys {
 			err = p.addDeletionRule(ctx, parent, key, deleted)
 			if err != nil {
@@ -104,11 +107,15 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 	return nil
 }
 
-func (p *planner) rankDeletionRule(key foreignKey) int {
+// rankDeletionRule takes all keys to the parent of key. Two of one table keep their order, as they do for one parent row in PostgreSQL.
+func (p *planner) rankDeletionRule(key foreignKey, keys []foreignKey) int {
+	hasCascade := slices.ContainsFunc(keys, func(other foreignKey) bool {
+		return other.ChildOID == key.ChildOID && other.OnDelete == actionCascade && p.isCascading(other)
+	})
 	switch {
 	case !p.isCascading(key):
 		return 0
-	case key.OnDelete == actionSetNull:
+	case key.OnDelete == actionSetNull && !hasCascade:
 		return 1
 	}
 	return 2

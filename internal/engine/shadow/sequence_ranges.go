@@ -50,8 +50,8 @@ func (j *job) createSequenceRanges(ctx context.Context) error {
 		if j.mayFormatValues(oid) {
 			useDuration = math.MaxInt64 // A gap that customers' use extends to a further digit is then declined instead of shortened.
 		}
-		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5, $6, $7)`,
-			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0, useDuration, j.countRangeValues(oid))
+		_, err := j.workers[0].GetConnection().Exec(ctx, `SELECT pgland_shadow.create_sequence_range($1, $2, $3::oid, $4, $5, $6, $7, $8)`,
+			j.id, j.secret, oid, duration<<j.rangeConflictCount, j.rangeConflictCount > 0, useDuration, j.countRangeValues(oid), j.mayFormatValues(oid))
 		if err == nil {
 			err = j.checkRangeDigits(ctx, oid)
 		}

@@ -183,3 +183,21 @@ func TestGapAddsNoDigitAfterCustomersHaveReachedARange(t *testing.T) {
 	require.Equal(t, "true", f.queryText(`SELECT max(id) > 99999 FROM events`))
 	t.Skip("expected failure: plain SQL ends at 99,000")
 }
+
+func TestRepairsDrawNoIdentifierBeyondALimitThatPlainSQLKeeps(t *testing.T) {
+	t.Parallel()
+	for name, schemaSQL := range map[string]string{
+		"format":    `CREATE TABLE events (id bigserial PRIMARY KEY, account_id int, number text GENERATED ALWAYS AS (lpad(id::text, 5, '0')) STORED)`,
+		"partition": serialEventsSQL + ` PARTITION BY RANGE (id); CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (1) TO (100000)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, schemaSQL)
+			request := f.submit(insertEventSQL)
+			f.Exec(t, `SELECT setval('events_id_seq', 98900)`)
+			current := f.stage(request)
+			f.write(`UPDATE accounts SET balance = balance + 1 WHERE id <= 500`)
+			_, err := f.finish(current)
+			assert.ErrorContains(t, err, "cannot be staged")
+		})
+	}
+}

@@ -12,14 +12,16 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// logTimeNames are the names, in lower case and without underscores, of a time that only says when its row was logged.
+// logTimeNames are the names, in any case and with or without underscores, of a time that only says when its row was logged.
 var logTimeNames = []string{
-	"archivedat", "at", "auditedat", "auditedon", "changedat", "changedon", "createdat", "createdon", "insertedat", "loggedat", "loggedon",
-	"recordedat", "recordedon", "stamp", "timestamp",
+	"archived_at", "at", "audited_at", "audited_on", "changed_at", "changed_on", "created_at", "created_on", "inserted_at", "logged_at", "logged_on",
+	"recorded_at", "recorded_on", "stamp", "timestamp",
 }
 
+func normalizeTimeName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "")) }
+
 func isLogTime(name string) bool {
-	return slices.Contains(logTimeNames, strings.ToLower(strings.ReplaceAll(name, "_", "")))
+	return slices.ContainsFunc(logTimeNames, func(listed string) bool { return normalizeTimeName(listed) == normalizeTimeName(name) })
 }
 
 // addTimeOrderGuards adds the guards for the rows that the change writes to the permanent table t.
@@ -210,7 +212,7 @@ func (f *fragment) formatInvertedDocuments() formatter {
 	for _, name := range f.table.ListColumnNames() {
 		if f.table.facts.Columns[name].IsJSON && !f.hasSourceColumn(name) && !f.table.mayBeGenerated(name) {
 			conditions = append(conditions, fmt.Sprintf(`pgland_shadow.has_inverted_period(t.%s::pg_catalog.text, CURRENT_TIMESTAMP, ARRAY[%s], '{%s, updatedat, modifiedat}')`,
-				syntax.QuoteIdentifier(name), strings.Join(copiedKeys, ", "), strings.Join(logTimeNames, ", ")))
+				syntax.QuoteIdentifier(name), strings.Join(copiedKeys, ", "), normalizeTimeName(strings.Join(logTimeNames, ", "))))
 		}
 	}
 	if len(conditions) == 0 {

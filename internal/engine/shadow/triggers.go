@@ -24,7 +24,9 @@ type triggerAction struct {
 	calls *table
 	// isBefore is true for a BEFORE trigger, and for any trigger that an insert of one fires.
 	isBefore bool
-	position int
+	// position and cascadeLevel are those of the write that fires it.
+	position     int
+	cascadeLevel int64
 }
 
 // inspectTriggers returns the triggers that writes fire, which must be the same on all of leaves.
@@ -75,7 +77,7 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		}
 		p.isInBeforeTrigger = wasInBeforeTrigger
 		for index := 0; err == nil && index < len(trigger.Actions); index++ {
-			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: isBefore, position: p.getPosition()})
+			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: isBefore, position: p.getPosition(), cascadeLevel: p.cascadeLevel})
 		}
 		if err != nil {
 			return fmt.Errorf("it fires trigger %s on %s, and %w", trigger.Name, rows.table.QualifiedName, err)
@@ -220,6 +222,9 @@ func (p *planner) addTriggerActions(ctx context.Context, position int) error {
 		err := p.addInterleavingGuards(ctx, action, actions[:index])
 		if err == nil {
 			err = p.addCallOrderGuard(ctx, action)
+		}
+		for otherIndex := 0; err == nil && otherIndex < index; otherIndex++ {
+			err = p.addSharedRowGuard(ctx, action, actions[otherIndex])
 		}
 		if err != nil {
 			return err

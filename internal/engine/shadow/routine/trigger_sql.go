@@ -39,8 +39,9 @@ type Action struct {
 	ReadTables []*catalog.Table
 	// IsAdditive is true if it only adds to exact numbers, in a row that it finds by key.
 	IsAdditive bool
-	// IsCommutative is true if each assignment adds, takes the greatest or the least value, or is the same in every call.
-	IsCommutative bool
+	// OrderedFieldNames are the fields in which two calls for one row must agree to commute.
+	// An addition to an exact number, GREATEST and LEAST need none.
+	OrderedFieldNames []string
 
 	node *pg.Node
 }
@@ -230,12 +231,58 @@ func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	action.ReadTables = tables[1:]
 	action.IsAdditive = update != nil && action.readsOnly(update.WhereClause, action.Target.Key) &&
 		!slices.ContainsFunc(update.TargetList, func(assignment *pg.Node) bool { return !action.isAddition(assignment.GetResTarget()) })
-	action.IsCommutative = !slices.ContainsFunc(update.GetTargetList(), func(node *pg.Node) bool {
-		assignment := node.GetResTarget()
-		readsColumn := syntax.Contains(assignment.Val, func(part any) bool { _, isColumn := part.(*pg.ColumnRef); return isColumn })
-		return readsColumn && !action.isAddition(assignment) && !action.isExtremum(assignment)
-	})
+	for _, node := range update.GetTargetList() {
+		action.addOrderedFields(node.GetResTarget())
+	}
 	return action, nil
+}
+
+// addOrderedFields adds to a.OrderedFieldNames the fields on which assignment depends, unless it commutes.
+func (a *Action) addOrderedFields(assignment *pg.ResTarget) {
+	index := a.Target.FindColumn(assignment.Name)
+	isExact := index >= 0 && slices.Contains(exactTypeOIDs, a.Target.Columns[index].TypeOID)
+	if (isExact && a.addsToColumn(assignment.Val, assignment.Name)) || a.isExtremum(assignment) {
+		return
+	}
+	readsRow := !a.readsOnly(assignment.Val, nil)
+	for number := range a.Fields {
+		isRead := syntax.Contains(assignment.Val, func(node any) bool {
+			column, _ := node.(*pg.ColumnRef)
+			return slices.Equal(syntax.GetNames(column.GetFields()), []string{a.Name, GetFieldName(number)})
+		})
+		if (isRead || readsRow) && !slices.Contains(a.OrderedFieldNames, GetFieldName(number)) {
+			a.OrderedFieldNames = append(a.OrderedFieldNames, GetFieldName(number))
+		}
+	}
+}
+
+var exactTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}
+
+// addsToColumn is true if value is the target's column name plus amounts that depend only on the fields.
+func (a *Action) addsToColumn(value *pg.Node, name string) bool {
+	qualifier, columnName := syntax.SplitName(value.GetColumnRef().GetFields())
+	sum := value.GetAExpr()
+	_, operator := syntax.SplitName(sum.GetName())
+	choice := value.GetCaseExpr()
+	switch {
+	case sum.GetLexpr() != nil && (operator == "+" || operator == "-"):
+		return (a.addsToColumn(sum.Lexpr, name) && a.readsOnly(sum.Rexpr, nil)) || (operator == "+" && a.readsOnly(sum.Lexpr, nil) && a.addsToColumn(sum.Rexpr, name))
+	case choice != nil:
+		return a.readsOnly(choice.Arg, nil) && a.addsToColumn(choice.Defresult, name) && !slices.ContainsFunc(choice.Args, func(branch *pg.Node) bool {
+			return !a.readsOnly(branch.GetCaseWhen().Expr, nil) || !a.addsToColumn(branch.GetCaseWhen().Result, name)
+		})
+	}
+	return qualifier != a.Name && columnName == name
+}
+
+// FindAddend returns the expression of the fields that a adds to or subtracts from the column name, or nil if it does anything else.
+func (a *Action) FindAddend(name string) *pg.Node {
+	for _, node := range a.node.GetUpdateStmt().GetTargetList() {
+		if node.GetResTarget().Name == name && a.isAddition(node.GetResTarget()) {
+			return node.GetResTarget().Val.GetAExpr().Rexpr
+		}
+	}
+	return nil
 }
 
 // isExtremum is true for GREATEST or LEAST of the assigned column and an expression of the fields.
@@ -263,7 +310,7 @@ func (a *Action) isAddition(assignment *pg.ResTarget) bool {
 	_, name := syntax.SplitName(sum.GetLexpr().GetColumnRef().GetFields())
 	index := a.Target.FindColumn(name)
 	return (operator == "+" || operator == "-") && name == assignment.Name && index >= 0 && a.readsOnly(sum.Rexpr, nil) &&
-		slices.Contains([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}, a.Target.Columns[index].TypeOID)
+		slices.Contains(exactTypeOIDs, a.Target.Columns[index].TypeOID)
 }
 
 func (t *Trigger) listAssignedFields(body *functionBody) []string {
