@@ -214,6 +214,7 @@ func TestMigrationDoesNotEscapeThePolicyOfALaterDependentTable(t *testing.T) {
 		{`ALTER TABLE notes ADD body text; ` + replaceSQL, triggerSQL, `DROP TRIGGER set_fee ON ledger`},
 		{`CREATE FUNCTION compute_fee(amount int) RETURNS int RETURN 0`, triggerSQL, `DROP TRIGGER set_fee ON ledger`},
 		{`ALTER TYPE side RENAME VALUE 'debit' TO 'credit'`, `ALTER TABLE ledger ADD kind side`, `ALTER TABLE ledger DROP kind`},
+		{`ALTER TABLE notes ALTER fee SET DEFAULT 0`, `ALTER TABLE ledger INHERIT notes`, `ALTER TABLE ledger NO INHERIT notes`},
 	} {
 		id := h.rehearseAfter("", "-- pgland:migration\n"+test.source).ID
 		h.execute(test.laterSQL)
@@ -242,6 +243,10 @@ func TestMigrationDoesNotEscapeThePolicyOfALaterDependentTable(t *testing.T) {
 	require.NoError(t, err)
 	h.waitForSQL(`SELECT state IN ('landed', 'refused') FROM pgland.proposals WHERE id = $1`, id)
 	assert.Zero(t, h.queryInteger(`SELECT compute_fee()`))
+
+	// The rehearsal has seen this child, which the statement does not alter.
+	h.execute(`ALTER TABLE ledger INHERIT notes`)
+	h.requireLanded("-- pgland:migration\nALTER TABLE ONLY notes ALTER fee SET DEFAULT 0")
 }
 
 func TestNewRequirementHoldsAStartedSeriesOrMigrationUntilItIsApproved(t *testing.T) {

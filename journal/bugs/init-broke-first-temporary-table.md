@@ -6,8 +6,10 @@ Found by reading the code, and reproduced by a test in three sessions of three.
 
 **Cause.** It did not see the uncommitted schema of its slot, and inserted the same name.
 
-**Fix.** Before its commit, `init` delays logins by a lock on `pg_db_role_setting`, and drops the schemas of the slots that are now in use. Without the lock, that depended on timing. Letting one session for each slot create its own schema was rejected, because each of those commits invalidates every cached plan.
+**Fix.** Before its asynchronous commit, `init` drops the schemas of the slots that are now in use. Letting one session for each slot create its own schema was rejected, because each of those commits invalidates every cached plan.
 
-**Cost.** Logins wait for one query of `pg_locks` and an asynchronous commit, and up to 10 ms for the lock. That happens only when schemas were missing. Not measured.
+**Failed attempt.** A lock on `pg_db_role_setting` delayed logins until that commit. An independent model tester showed that a standby replays it, waits for a `pg_dump` there, and blocks every login meanwhile. Without the lock, a session that logs in and creates its table between the last test and the commit can still fail.
 
-**Test.** `TestNewSessionsCreateTemporaryTablesDuringTheFirstInstallation` in internal/cluster/install.
+**Cost.** One query of `pg_locks`. Not measured.
+
+**Tests.** `TestNewSessionsCreateTemporaryTablesDuringTheFirstInstallation` and `TestFirstInstallationCancelsNoReaderOfAStandby` in internal/cluster/install.

@@ -10,6 +10,8 @@ A tester stalled the member until its sender had timed out. It still reported th
 
 A server that never saw both senders still counted the clone, also beside a stalled member that had lost its sender. Remembering shared names was therefore replaced by the opposite rule: no sender counts in full until it is identified. A listed node's receiver process must exist before the query that lists the senders, and later have WAL from after that query. The result is kept for the senders' process IDs and start times, so a server that later loses its route to the standby keeps its majority. Confirming by a probe of the standbys each time was rejected, because it adds a round trip to every request. A listed node that cascades from another standby is taken for the primary's sender if an outside replica streams from the primary under its name. The manual requires members to stream from the primary.
 
-**Cost.** A server whose `database_url` omits the standbys, against the manual, has no majority until they are listed, and `status` says so. So has one that has never reached them. The first confirmation after a standby has connected waits for a probe, up to 200 ms, and so does each one while a name has surplus senders. A branch host and `doctor` confirm nothing, so they still trust the names if their URL omits nodes.
+An independent model tester found two regressions in that. The primary escapes a name and truncates it to 63 bytes, so a standby with a long or non-ASCII name never matched its probe. And a branch host that could reach only the primary stopped trimming its WAL, because it at first trusted the names only if its URL omitted nodes.
 
-**Tests.** `TestOutsideReplicaWithASynchronousNameDoesNotCount`, `TestNewServerDoesNotCountAReplicaWithTheNameOfAStoppedStandby`, `TestNewServerDoesNotCountAReplicaWithTheNameOfAStalledStandby` and `TestIdentifiedSenderCountsWhileItsNodeRejectsProbes`.
+**Cost.** A server whose `database_url` omits the standbys, against the manual, has no majority until they are listed, and `status` says so. So has one that has never reached them. The first confirmation after a standby has connected waits for a probe, up to 200 ms, and so does each one while a name has surplus senders. A branch host, and `doctor` with an administrator's URL, still trust the names, because they confirm nothing.
+
+**Tests.** `TestOutsideReplicaWithASynchronousNameDoesNotCount`, `TestNewServerDoesNotCountAReplicaWithTheNameOfAStoppedStandby`, `TestNewServerDoesNotCountAReplicaWithTheNameOfAStalledStandby` and `TestIdentifiedSenderCountsWhileItsNodeRejectsProbes`. The regressions have `TestMemberIsIdentifiedByEachKindOfName` and `TestTrustedStandbyNameCountsWhileItsListedNodeIsUnreachable`.

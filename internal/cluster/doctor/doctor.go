@@ -12,9 +12,11 @@ import (
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/pgland/pgland/internal/base/postgres"
+	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/cluster/primary"
 )
 
@@ -60,8 +62,14 @@ type inspection struct {
 // problem of the cluster is a finding. An error means that it could not be
 // inspected.
 func Run(ctx context.Context, url string) ([]Finding, error) {
+	// An administrator's URL need not list the standbys. That of the service role is judged as a server judges it.
+	var options []primary.Option
+	config, err := pgx.ParseConfig(url)
+	if err == nil && config.User != install.ServiceRole {
+		options = append(options, primary.WithTrustedStandbyNames())
+	}
 	pool, err := primary.ConnectWithoutEventTriggers(func(parameters map[string]string) (*primary.Pool, error) {
-		return primary.Connect(ctx, url, slog.New(slog.DiscardHandler), primary.WithParameters(parameters), primary.WithTrustedStandbyNames())
+		return primary.Connect(ctx, url, slog.New(slog.DiscardHandler), append(options, primary.WithParameters(parameters))...)
 	})
 	if errors.Is(err, postgres.ErrUnsupportedVersion) {
 		return []Finding{{Check: "version", Level: LevelError, Message: err.Error(), Fix: "Use PostgreSQL 17 or 18, or a release of pgland that supports this version."}}, nil

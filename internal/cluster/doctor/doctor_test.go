@@ -39,7 +39,7 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	cluster := pgtest.NewCluster(t, 2, postgres.Settings{"fsync": "on"})
 	assert.Equal(t, map[string]string{"schema": "error: pgland is not installed in this database"}, findProblems(t, cluster.URL))
 
-	database := installtest.InstallInto(t, cluster.Primary.Database, itemsSchema)
+	database := installtest.InstallIntoCluster(t, cluster, itemsSchema)
 	assertOnlyAgentIsMissing := func(url string) {
 		problems := findProblems(t, url)
 		assert.Len(t, problems, 1)
@@ -47,6 +47,7 @@ func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	}
 	assertOnlyAgentIsMissing(cluster.URL)
 	assertOnlyAgentIsMissing(database.ServiceURL)
+	assert.Contains(t, findProblems(t, database.GetRoleURL("pgland", installtest.Password))["quorum"], "database_url", "that URL omits the standbys")
 	database.Exec(t, `CREATE ROLE visitor LOGIN PASSWORD 'visitor'`)
 	assert.Contains(t, findProblems(t, database.GetRoleURL("visitor", "visitor"))["schema"], "error: not checked: permission denied")
 

@@ -18,8 +18,8 @@ import (
 // revokes the default privileges that CREATE SCHEMA applies. The role with the OID 10 owns every temporary schema.
 //
 // A session that connects meanwhile does not see its schemas, and would get a unique violation after the commit. So the block finally
-// delays logins, which read pg_db_role_setting, and drops the schemas of each slot that is now in use. A session that has
-// read that catalog is either in its first transaction, whose lock has the slot's number, or listed in the statistics.
+// drops the schemas of each slot that is now in use, and commits at once. A session in its first transaction is not yet
+// listed in the statistics, but its lock has the slot's number. Standbys would replay a lock that delays logins.
 const createTemporarySchemasSQL = `DO $$
 DECLARE
   max_slot_count constant integer := 1000;
@@ -47,7 +47,6 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config('synchronous_commit', 'off', true);
-  LOCK TABLE pg_db_role_setting IN ACCESS EXCLUSIVE MODE;
   used_slots := ARRAY(SELECT split_part(virtualxid, '/', 1) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND pid <> pg_backend_pid());
   PERFORM pg_stat_clear_snapshot();
   used_slots := used_slots || ARRAY(SELECT id::text FROM pg_stat_get_backend_idset() id WHERE pg_stat_get_backend_pid(id) <> pg_backend_pid());

@@ -47,3 +47,14 @@ func TestNewSessionsCreateTemporaryTablesDuringTheFirstInstallation(t *testing.T
 	customers.Wait()
 	assert.Positive(t, sessionCount.Load())
 }
+
+// pg_dump keeps its locks on the catalogs of roles.
+func TestFirstInstallationCancelsNoReaderOfAStandby(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 1, postgres.Settings{"hot_standby_feedback": "on", "max_standby_streaming_delay": "0"})
+	reader := cluster.Standbys[0].Connect(t)
+	pgtest.Execute(t, reader, `BEGIN; SELECT FROM pg_roles`)
+	installtest.InstallInto(t, cluster.Primary.Database, "")
+	cluster.Primary.Exec(t, `SET synchronous_commit = remote_apply; CREATE TABLE replayed ()`)
+	pgtest.Execute(t, reader, `SELECT FROM pg_roles`)
+}

@@ -11,6 +11,7 @@ package primary
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -19,20 +20,32 @@ import (
 )
 
 // connectionOptionPatterns find the name under which a WAL receiver has connected, in the order of precedence.
-// pg_stat_wal_receiver.conninfo has every option as keyword=value, without quotes.
+// pg_stat_wal_receiver.conninfo has every option as keyword=value, without quotes, and in the order of libpq.
 var connectionOptionPatterns = []*regexp.Regexp{
-	regexp.MustCompile(` application_name=(.*?)(?: [a-z_]+=|$)`),
-	regexp.MustCompile(` fallback_application_name=(.*?)(?: [a-z_]+=|$)`),
+	regexp.MustCompile(`(?s) application_name=(.*?)(?: fallback_application_name=|$)`),
+	regexp.MustCompile(`(?s) fallback_application_name=(.*?)(?: (?:keepalives[a-z_]*|tcp_user_timeout|sslmode)=|$)`),
 }
 
-// parseStreamingName returns the application_name in lower case of the WAL receiver with this conninfo, or "".
-func parseStreamingName(conninfo string) (name string) {
+// maxNameLength is the length to which PostgreSQL truncates an application_name.
+const maxNameLength = 63
+
+// parseStreamingName returns the application_name in lower case that the primary shows for the WAL receiver with this conninfo, or "".
+func parseStreamingName(conninfo []byte) string {
+	var name strings.Builder
 	for _, pattern := range connectionOptionPatterns {
-		if match := pattern.FindStringSubmatch(conninfo); match != nil {
-			name = cmp.Or(name, strings.ToLower(match[1]))
+		match := pattern.FindSubmatch(conninfo)
+		if match == nil || name.Len() > 0 {
+			continue
+		}
+		for _, character := range match[1] {
+			if character < ' ' || character > '~' {
+				fmt.Fprintf(&name, `\x%02x`, character)
+			} else {
+				name.WriteByte(character)
+			}
 		}
 	}
-	return name
+	return strings.ToLower(name.String()[:min(name.Len(), maxNameLength)])
 }
 
 // receiver is the WAL receiver of a host in the Pool's URL.
@@ -114,7 +127,7 @@ func (o *senderObservations) identifySenders(standby Standby, flushLSN LSN, earl
 	return observed.isIdentified
 }
 
-// WithTrustedStandbyNames counts every replica whose name is in synchronous_standby_names if the URL has fewer hosts than the cluster.
+// WithTrustedStandbyNames counts every replica whose name is in synchronous_standby_names, whether or not a listed node answers.
 // It is for a caller that confirms nothing.
 func WithTrustedStandbyNames() Option {
 	return func(pool *Pool) { pool.trustsStandbyNames = true }
@@ -129,7 +142,7 @@ func (p *Pool) markMembers(quorum Quorum, synchronousNames []string, earlier lis
 	for index, standby := range quorum.Standbys {
 		receivedLSNs := slices.Collect(maps.Values(later.receivedLSNs[standby.Name]))
 		switch {
-		case p.trustsStandbyNames && later.hostCount < quorum.ClusterSize && slices.Contains(synchronousNames, standby.Name):
+		case p.trustsStandbyNames && slices.Contains(synchronousNames, standby.Name):
 		case p.senders.identifySenders(standby, quorum.FlushLSN, earlier, later):
 		case len(receivedLSNs) == 0:
 			quorum.Standbys[index].IsUncounted = true

@@ -2,6 +2,8 @@ package primary_test
 
 import (
 	"context"
+	"log/slog"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -78,7 +80,10 @@ func TestMemberIsIdentifiedByEachKindOfName(t *testing.T) {
 	t.Parallel()
 	cluster, pool := startCluster(t, 1, postgres.Settings{"synchronous_standby_names": "*", "cluster_name": "Main Site"})
 	standby := cluster.Standbys[0]
-	for option, expectedName := range map[string]string{"": "Main Site", "?application_name=East%202": "East 2"} {
+	for option, expectedName := range map[string]string{
+		"": "Main Site", "?application_name=East%202": "East 2",
+		"?application_name=dc%3D2%20rack%3D3": "dc=2 rack=3", "?application_name=z%C3%BCrich": `z\xc3\xbcrich`, "?application_name=" + strings.Repeat("n", 70): strings.Repeat("n", 63),
+	} {
 		address := "postgres://postgres:" + cluster.Primary.Connect(t).Config().Password + "@" + cluster.Primary.Instance.GetAddress()
 		_, err := standby.Connect(t).Exec(t.Context(), "ALTER SYSTEM SET primary_conninfo = '"+address+"/postgres"+option+"'")
 		require.NoError(t, err)
@@ -211,6 +216,20 @@ func TestIdentifiedSenderCountsWhileItsNodeRejectsProbes(t *testing.T) {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); {
 		require.NoError(t, confirmOnce(t.Context(), pool))
 	}
+}
+
+func TestTrustedStandbyNameCountsWhileItsListedNodeIsUnreachable(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, 1, postgres.Settings{"synchronous_standby_names": "ANY 1 (node2)"})
+	stopped := pgtest.NewCluster(t, 0).Primary
+	stopped.Stop(t)
+	listed := pgtest.Cluster{Nodes: []*pgtest.Node{cluster.Primary, stopped}}
+	pool, err := primary.Connect(t.Context(), listed.GetRoleURL(install.ServiceRole, installtest.Password), slog.New(slog.DiscardHandler), primary.WithTrustedStandbyNames())
+	require.NoError(t, err)
+	defer pool.Close()
+	quorum, err := pool.CheckQuorum(t.Context())
+	require.NoError(t, err)
+	assert.NotZero(t, quorum.MajorityLSN)
 }
 
 // startClusterWithClone returns a cluster of two nodes. Its second standby is outside, and streams under the name of the first.

@@ -35,7 +35,7 @@ SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE ` + TimelineSQL + ` END,
        pg_postmaster_start_time(),
        EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn IS NOT NULL),
        pg_backend_pid(),
-       coalesce(conninfo, ''), coalesce(pid, 0), coalesce(received_tli, 0), coalesce(flushed_lsn, '0/0')
+       convert_to(coalesce(conninfo, ''), 'SQL_ASCII'), coalesce(pid, 0), coalesce(received_tli, 0), coalesce(flushed_lsn, '0/0')
 FROM (SELECT) AS node LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 // hostState is the answer to one probe.
@@ -87,7 +87,7 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 		}
 	}
 	var backendPID uint32
-	var conninfo string
+	var conninfo []byte
 	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID,
 		&conninfo, &state.receiverID, &state.receivedTimeline, &state.receivedLSN)
 	state.streamingName = parseStreamingName(conninfo)

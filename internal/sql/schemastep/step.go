@@ -53,6 +53,9 @@ type ChangedObjects struct {
 	// Identities has the result of pg_identify_object for each function, type and view that existed before.
 	Identities []string `json:"identities,omitempty"`
 	Names      []string `json:"names,omitempty"`
+	// AlteredTables has the quoted names of the existing tables that the statements alter. InheritingTables has those of their descendants, except partitions.
+	AlteredTables    []string `json:"altered_tables,omitempty"`
+	InheritingTables []string `json:"inheriting_tables,omitempty"`
 }
 
 // LockMode is a mode of LOCK TABLE.

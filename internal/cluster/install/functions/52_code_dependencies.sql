@@ -116,14 +116,26 @@ BEGIN
     FROM pgland.list_named_objects(names) WHERE identity = ANY (identities));
 END $$;
 
--- Returns a table of list_affected_tables that the report of a migration lacks, if that has a window, or a requirement which the
--- migration does not match. proposal is the migration or one of its parts. Only the service role and a schema session get a result.
-CREATE OR REPLACE FUNCTION pgland.find_unreviewed_table(secret text, proposal text, identities text[], names name[]) RETURNS text
+-- Returns the descendants of the tables with the given quoted names.
+CREATE OR REPLACE FUNCTION pgland.list_inheriting_tables(table_names text[]) RETURNS oid[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE descendants (oid) AS (
+      SELECT inhrelid FROM unnest(table_names) name JOIN pg_inherits ON inhparent = to_regclass(name)
+      UNION SELECT inhrelid FROM descendants JOIN pg_inherits ON inhparent = oid)
+    TABLE descendants);
+END $$;
+
+-- Returns a table of list_affected_tables, or a descendant of altered_tables outside inheriting_tables, that the report of a migration
+-- lacks, if that has a window, or a requirement which the migration does not match.
+-- proposal is the migration or one of its parts. Only the service role and a schema session get a result.
+CREATE OR REPLACE FUNCTION pgland.find_unreviewed_table(secret text, proposal text, identities text[], names name[], altered_tables text[], inheriting_tables text[]) RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   migration text := (SELECT coalesce(series_id, id) FROM pgland.proposals WHERE id = proposal);
   reported_names text[] := ARRAY(SELECT target FROM pgland.list_rehearsed_counts(migration) WHERE kind NOT IN ('effects', 'advanced_sequence'));
   covered_names text[];
+  reached_oids oid[];
 BEGIN
   IF session_user <> 'pgland' THEN
     PERFORM pgland.require_schema_secret(secret);
@@ -138,6 +150,10 @@ BEGIN
   IF covered_names = '{}' THEN
     RETURN NULL;
   END IF;
-  RETURN (SELECT min(name) FROM unnest(pgland.list_counted_names(pgland.list_affected_tables(identities, names))) name
+  reached_oids := ARRAY(SELECT unnest(pgland.list_inheriting_tables(altered_tables)) EXCEPT SELECT to_regclass(unnest(inheriting_tables))::oid);
+  IF names <> '{}' THEN
+    reached_oids := reached_oids || pgland.list_affected_tables(identities, names);
+  END IF;
+  RETURN (SELECT min(name) FROM unnest(pgland.list_counted_names(reached_oids)) name
           WHERE covered_names && ARRAY[name, '*'] AND name <> ALL (reported_names));
 END $$;
