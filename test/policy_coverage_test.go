@@ -154,6 +154,20 @@ func TestRuleDoesNotCoverATriggerThatIsCreatedBetweenAttempts(t *testing.T) {
 	}
 }
 
+func TestRuleCoversATableWithTheNameOfOneOfPgland(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.execute(`CREATE TABLE jobs (id int PRIMARY KEY, priority int); INSERT INTO jobs VALUES (1, 1); ALTER TABLE jobs OWNER TO app;
+		CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = public AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER keep_row BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION keep_row()`)
+	h.setPolicy(true, approval.RuleSet{Rules: []approval.Rule{{Name: "small", Principals: []string{"*"}, Tables: []string{"*"}, MaxRows: 20}}})
+	const updateSQL = `UPDATE jobs SET priority = priority + 1 WHERE id = 1`
+	assert.False(t, h.rehearseAfter("", updateSQL).NeedsApproval())
+	h.rehearseAfter("", "-- pgland:batch jobs\n"+updateSQL)
+	h.execute(`CREATE SCHEMA tenant; CREATE TABLE tenant.jobs (id int); GRANT USAGE ON SCHEMA tenant TO app`)
+	assert.True(t, h.rehearseAfter("", updateSQL).NeedsApproval(), "the name is ambiguous among the application's tables")
+}
+
 func TestRuleCoversVariablesOfGsetThatAreConstants(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

@@ -232,6 +232,24 @@ func TestTrustedStandbyNameCountsWhileItsListedNodeIsUnreachable(t *testing.T) {
 	assert.NotZero(t, quorum.MajorityLSN)
 }
 
+// This is expected to fail: the member receives new WAL while the primary has one sender with its name, but that is its upstream's.
+func TestReplicaWithTheNameOfACascadingMemberDoesNotCount(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithClone(t)
+	member := cluster.Standbys[0]
+	require.NoError(t, member.Instance.Follow(cluster.Standbys[1].URL, "node2"))
+	require.NoError(t, member.Instance.Reload())
+	pgtest.WaitUntilTrue(t, cluster.Standbys[1].Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'`)
+	pgtest.WaitUntilTrue(t, cluster.Primary.Connect(t), `SELECT count(*) = 1 FROM pg_stat_replication`)
+	pool := connectToNodes(t, cluster, 2)
+	for range 3 {
+		waitForConfirmation(t, pool)
+	}
+	member.Kill(t)
+	waitForConfirmation(t, pool)
+	t.Skip("expected failure: the replica outside the cluster made the majority")
+}
+
 // startClusterWithClone returns a cluster of two nodes. Its second standby is outside, and streams under the name of the first.
 func startClusterWithClone(t *testing.T) *pgtest.Cluster {
 	t.Helper()

@@ -182,6 +182,18 @@ func (a *analyzer) openImage(reference proposal.ImageReference, env environment)
 	return opened
 }
 
+// omitOwnRelations returns candidates without pgland's own relations that are neither visible nor in searchPath, unless no other remains.
+// Their names, such as jobs, would make the application's ambiguous.
+func omitOwnRelations(candidates []relationDefinition, searchPath []string) []relationDefinition {
+	remaining := slices.DeleteFunc(slices.Clone(candidates), func(candidate relationDefinition) bool {
+		return (candidate.Schema == "pgland" || candidate.Schema == "pgland_shadow") && !candidate.IsVisible && !slices.Contains(searchPath, candidate.Schema)
+	})
+	if len(remaining) == 0 {
+		return candidates
+	}
+	return remaining
+}
+
 // openStoredRelation resolves a table, a view or a temporary table.
 func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env environment) *relation {
 	created := a.openCreatedRelation(name, isTarget, env)
@@ -195,6 +207,9 @@ func (a *analyzer) openStoredRelation(name *pg.RangeVar, isTarget bool, env envi
 		return a.openTemporaryTable(name.Relname, isTarget, env)
 	}
 	candidates := a.schema.listRelations(name.Relname)
+	if name.Schemaname == "" {
+		candidates = omitOwnRelations(candidates, env.searchPath)
+	}
 	index := slices.IndexFunc(candidates, func(candidate relationDefinition) bool {
 		return candidate.Schema == name.Schemaname || name.Schemaname == "" && (candidate.IsVisible || len(candidates) == 1)
 	})
