@@ -13,7 +13,7 @@ A tester then showed that the reading locked each sequence of that name in every
 
 An old table whose `integer` column the sequence had outgrown made its remaining count 0, and no longer counts (`TestColumnThatASequenceHasOutgrownDoesNotLimitIt`).
 
-That tester also got a refusal from customers' draws alone, which is open. Limiting the count by the rehearsal's writes was rejected, because `ON CONFLICT DO NOTHING` draws values and writes nothing.
+That tester also got a refusal from [customers' draws alone](customers-draws-refused-a-proposal.md). Limiting the count by the rehearsal's writes was rejected, because `ON CONFLICT DO NOTHING` draws values and writes nothing.
 
 **Cost.** One query before each attempt of a proposal that uses a sequence. Values that customers draw during a failed attempt count too. With a nearly exhausted sequence, one failed attempt can refuse a fast proposal.
 

@@ -22,12 +22,7 @@ The small scorecard fails again at any refusal of a valid proposal, and credits 
 
 **Cost.** Staging can wait for 30 s after each saturation, whatever caused it, and a landing is ruled out or refused after four starts. At 42,000, the credit took 10 to 17 s, as before.
 
-**Open.**
-
-- Headroom is measured only by a lag, so the first one is not prevented. The last attempt's insert of 25,000 rows is not interrupted.
-- A load that is behind from its start has no healthy baseline, and landings ran beside it (runs 25, 26, 29 and 36).
-- The swap delays customers by 70 to 120 ms at most, which puts p99.9 at the limit even at 42,000.
-- `large` has no run without steal time.
+What remains is at [the end](#what-is-still-open).
 
 **Runs.** Each ran `pgland-bench scorecard --hot-row-rate 1600 --quiet 3s` on 32 cores, with the branch host's files and the standbys' WAL in memory, and a deadline of 20 to 30 s.
 Run 3 had `--quiet 15s`. Each version ran on another machine, so **their differences include the machines'**. The cells are p99.9 in ms, and bold ones failed P5. A dagger marks a part with open proposals at the deadline.
@@ -83,3 +78,104 @@ No credit landed by then. Two healthy runs of each are too few to show an improv
 
 **Tests.** `customer_lag_test.go` in internal/cluster/primaryload. `TestSaturationRemovesTheTriggersUntilThePrimaryHasHeadroom`, `TestRepairWaitsForCustomersWhoLag`, `TestLogHasItsFreeSpaceMapBeforeItsFirstWriter`
 and `TestStandbyThatHasNotReplayedTheJobIsNamedAsTheCause` in internal/engine/shadow. `TestSmallScorecardAcceptsNoRefusalOfAValidProposal` in internal/testing/bench.
+
+`TestPacerStopsAndKeepsItsBaselineDuringALag`, `TestUnpacedWorkWaitsForOneSampleWithALongQueue` and `TestLagNeedsBusySessionsAndMissingCommits` each fail once their rule is removed.
+
+## Headroom before staging, and a baseline that is behind
+
+These runs added a tracer to the scorecard, which is not in the repository. It recorded each transaction's latency, and every 10 ms the wait events and pgland's statements.
+
+**CPU time shows no headroom.** The machine was 40 to 60% idle, with a CPU pressure of 14 to 33%, both when customers were healthy and when they were 10 s behind. Their sessions waited for the WAL, the standbys and the busiest accounts.
+What did differ was the pool: about 20 of 103 sessions were active when healthy, and 80 to 99 when behind.
+
+| Cause | Fix |
+| --- | --- |
+| Headroom was measured only by a lag. | [Trials](../../docs/design/fence.md#overload) block one table's writers for 15 ms, and time the drain. |
+| A load that was behind from its start was its own baseline. | An [exhausted pool](../../docs/design/fence.md#when-landings-wait) needs no baseline. Staging also waits until its samples are the minority: in run 47, the usual count was 79 sessions. |
+| Without headroom, a large change then landed in place, at no pace (by the code). | From 5,000 rows it is refused instead. |
+| The wait named a customer's long transaction as its cause (runs 63 and 65). | The test for a backlog comes first. This has no run. |
+
+Ten trials in a row drained in these times, in ms. The limit of 40 ms was chosen from them, so they are no independent test of it.
+
+| Load | Runs | Range | Within 40 ms |
+| --- | --- | --- | --- |
+| 42,000 writes/s | 48, 49, 51, 52, 55, 56 | 15 to 55 | 58 of 60 |
+| The same, with 1.1 cores of steal time. That landing then failed P5. | 50 | 24 to 63 | 5 of 10 |
+| 56,600 writes/s | 53, 54 | 2 to 403 | 3 of 20 |
+
+A first version took the majority of three trials within 45 ms, every 10 s. It would have passed 56,600 after a few tries, so slow trials now count against later fast ones.
+A first version of the exhausted pool counted advisory locks and long waits, so 17 idle workers would have refused every landing.
+
+## The time of a swap
+
+| From the lock request | Customers' sessions |
+| --- | --- |
+| 0 to 25 or 35 ms | All wait for the table. |
+| The next 10 to 35 ms | 30 to 80 wait for `LockManager`, and the others plan again. In run 68, 26 to 41 also waited for `ProcArrayLock`, until 83 ms. |
+| Until about 100 ms | They queue for the WAL and the busiest rows. PostgreSQL passes over a few waiters of a row, which are the slowest transactions. |
+| About 200 ms later | In two landings of five, most waited for the WAL for 30 to 60 ms, as `ANALYZE` ran and the workers dropped their workspaces. A third had a delay of 46 ms then. |
+
+Few sessions waited for a read, so cold buffers are no cause. `ANALYZE` wrote no measurable WAL.
+
+- The session watchdog called `pg_blocking_pids` for each of 100 waiters at every poll, and so could the watchdog and the agent just after the commit. Each call takes all partitions of the lock table.
+  They now skip the waiters that their session cannot block. **The gain is not shown:** the waits for `LockManager` remain, also without the checker's sampler (run 52), which makes the same calls.
+- The workers now end 0.7 s later. None of the next five credits that landed had a separate delay at `ANALYZE`. The cause of that wait for the WAL is not proven.
+
+## Runs with trials
+
+All had `--branch-cpus 28-31` and the options above. F is 0154356f, which has E. G adds the exhausted pool and the first trials, and runs 47 to 56 had ten further trials for the table above. H adds the watchdogs' change.
+I has the final trials, and J the workers' delay. K also refuses a bulk change in place. Each group of runs had its own machine. Until run 48, the tracer itself stalled the clients for about 50 ms whenever its array grew.
+The steal time is in cores, in the quiet period and in the parts. The cells are p99.9 in ms, with the marks of the first table. A double dagger marks a run that was behind before its first proposal.
+
+| Run | Version | Writes/s | Steal time | Quiet | `credit` | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| 37 | F | 42,000 | 1.1, 14.0 | 17 | **10,142†** | |
+| 38 | F | 56,600 | 11.4, 8.1 | 4,033‡ | **10,428†** | |
+| 39 | F | 42,000 | 4.8, 0.9 | 600‡ | 430† | |
+| 40 | F | 56,600 | 0.7, 0.9 | 692‡ | **10,019†** | |
+| 41 | F | 42,000 | 0.0, 1.0 | 6 | **310†** | The lag began during the rehearsal. |
+| 42 | F | 42,000 | 0.0, 0.9 | 6 | | `large`: **399†** |
+| 43 | G | 42,000 | 10.5, 12.3 | 2,451‡ | **10,174†** | No staging began. |
+| 44 | G | 56,600 | 9.8, 11.3 | 2,877‡ | **10,134†** | No staging began. |
+| 45 | G | 42,000 | 9.2, 10.4 | 972‡ | **6,697†** | No staging began. All files were in memory. |
+| 46 | G | 56,600 | 8.5, 9.3 | 2,191‡ | **9,241†** | The same |
+| 47 | G | 42,000 | 8.3, 0.8 | 1,008‡ | **1,077** | |
+| 48 | G | 42,000 | 0.0, 0.0 | 5 | 54 | All files were in memory. |
+| 49 | G | 42,000 | 0.0, 0.4 | 9 | 51 | |
+| 50 | H | 42,000 | 0.2, 1.1 | 8 | **83†** | The lag began in the last attempt. |
+| 51 | G | 42,000 | 0.0, 0.1 | 8 | 49 | Without the checker's sampler |
+| 52 | H | 42,000 | 0.1, 0.0 | 8 | 43 | The same |
+| 53 | G | 56,600 | 0.1, 0.7 | 10 | **66†** | No staging began. |
+| 54 | H | 56,600 | 0.1, 0.1 | 12 | **36†** | No staging began. The ten further trials took the hot row to 55. |
+| 55 | G | 42,000 | 0.1, 0.0 | 8 | 32 | |
+| 56 | H | 42,000 | 0.0, 0.2 | 8 | 38 | |
+| 57 | I | 42,000 | 0.2, 1.6 | 8 | **75†** | The trials passed, and staging ended at a later lag. |
+| 58 | J | 42,000 | 0.5, 0.1 | 8 | 50 | |
+| 59 | I | 56,600 | 0.4, 0.4 | 19 | 20† | `burst`: 55. No staging began. |
+| 60 | J | 42,000 | 0.0, 1.1 | 8 | 47 | |
+| 61 | J | 42,000 | 0.2, 0.1 | 7 | 36 | |
+| 62 | J | 42,000 | 0.3, 0.1 | 10 | 56 | |
+| 63 | I | 56,600 | 1.7, 2.5 | 507‡ | **5,386†** | No staging began. |
+| 64 | I | 42,000 | 0.0, 5.2 | 9 | | `large`: **10,076†** |
+| 65 | K | 56,600 | 0.2, 1.4 | 11 | **11,477†** | `hot-row`: **10,650†**, from its 17th second. `burst`: **11,469†**. The run reached its time limit. |
+| 66 | K | 42,000 | 0.6, 1.5 | 9 | | `large`: **3,318†** |
+| 67 | K | 45,400, with 5,000 on the hot row | 1.0, 1.9 | 12, and 497‡ for the hot row | **10†** | `hot-row`: **68†**. The hot row was 10 s behind in both parts. |
+| 68 | K | 42,000 | 0.0, 0.1 | 7 | **86** | `hot-row`: 9. `burst`: 15. |
+| 69 | K | 42,000 | 0.0, 0.1 | 6 | | `large`: 39, landed 19 s after its request |
+| 70 | K | 42,000 | About 0.2 | 11 | | `large-change --rows 10000000 --no-checker --steps live`: **9,396†** |
+
+In run 70, p99.9 was 467 ms during 81 s of staging. Customers then fell behind, and the landing removed its triggers. Its steal time is the host's figure for the whole run, and it had no tracer.
+
+**Cost.** The trials take 0.7 s and three waits of 15 ms. At 56,600 writes/s no large change lands. Beside an exhausted pool, which includes a closed loop of over 16 waiting clients, a landing that blocks customers
+is refused after `contention_timeout`. Each sample has a second pass over the sessions, which was not timed.
+
+**Tests.** `exhausted_pool_test.go` in internal/cluster/primaryload, `headroom_test.go` in internal/engine/shadow, `TestWatchdogsExamineNoWaiterThatTheirSessionCannotBlock` in internal/engine/fence,
+and `TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool` in test. The workers' delay and the agent's change have none.
+
+## What is still open
+
+- No load has five consecutive runs that keep P5.
+- Headroom is tested once. A primary that loses it later keeps the triggers until customers lag, and for 4 s from a million rows (runs 50, 57, 64, 66 and 70). Those runs had no control without a proposal.
+- Small landings get no trial (runs 65 and 67). The last attempt's insert is not interrupted.
+- A swap leaves p99.9 at the limit, and exceeded it in run 68.
+- A pool with at most 16 waiting statements can still be its own baseline.

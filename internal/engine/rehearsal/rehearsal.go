@@ -256,13 +256,8 @@ func RunWithCatalog(ctx context.Context, session *execution.Session, tables *cat
 		return nil, err
 	}
 	rehearsal.FailedCheck, _ = errors.AsType[*model.Refusal](cmp.Or(transaction.VerifyChecks(), program.VerifyTargets(outcome)))
-	if err := rehearsal.listTables(ctx, connection); err != nil {
+	if err := cmp.Or(rehearsal.listTables(ctx, connection), rehearsal.listUsedSequences(ctx, connection)); err != nil {
 		return nil, err
-	}
-	if executed.IsOpaque {
-		if err := connection.QueryRow(ctx, `SELECT pgland.list_used_sequences()`).Scan(&rehearsal.Evidence.UsedSequences); err != nil {
-			return nil, err
-		}
 	}
 	if err := rehearsal.completeBaseline(ctx, connection); err != nil {
 		return nil, err
@@ -421,4 +416,12 @@ func (r *Rehearsal) remeasureSteps(ctx context.Context, replay *Replay) error {
 	}
 	r.Result.DurationMilliseconds = model.ToMilliseconds(execution.SumDurations(r.Evidence.Durations))
 	return nil
+}
+
+// listUsedSequences fills r.Evidence.UsedSequences for opaque code. connection is in the rehearsal's transaction.
+func (r *Rehearsal) listUsedSequences(ctx context.Context, connection *pgx.Conn) error {
+	if !r.Evidence.Footprint.IsOpaque {
+		return nil
+	}
+	return connection.QueryRow(ctx, `SELECT pgland.list_used_sequences()`).Scan(&r.Evidence.UsedSequences)
 }

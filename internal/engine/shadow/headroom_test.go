@@ -25,8 +25,10 @@ func TestOnlyASmallChangeLandsInPlaceWithoutHeadroom(t *testing.T) {
 			customers := f.simulateCustomers()
 			customers.addSamples(time.Minute, 100, 1000)
 			customers.simulateSaturation()
+			// Customers who are behind have long transactions, which are not the cause.
+			pgtest.Execute(t, f.Connect(t), `BEGIN; SELECT FROM accounts`)
 			_, err := current.Prepare(t.Context())
-			require.ErrorContains(t, err, "customers")
+			require.ErrorContains(t, err, "because customers")
 			assert.Equal(t, isBulk, current.ForbidsLandingInPlace())
 		})
 	}

@@ -146,13 +146,17 @@ func (j *job) stage(ctx context.Context) error {
 		return err
 	}
 	j.stopSampling = stopSampling
+	// Customers who are behind have long transactions, so that cause comes first.
+	if !j.progress.isAdopted() {
+		err = j.waitForHeadroom(ctx, func(context.Context) (string, error) { return j.stager.Load.FindHeadroomShortage(), nil })
+	}
 	// After a failover, the copy continues while the former primary is down.
-	if !j.progress.isLongCopy {
+	if err == nil && !j.progress.isLongCopy {
 		err = j.waitUntilSwappable(ctx)
 	}
 	// An adopted job has its triggers already, and only its overload watch can remove them.
 	if err == nil && !j.progress.isAdopted() {
-		err = j.waitForHeadroom(ctx)
+		err = j.waitForHeadroom(ctx, j.stager.Load.NewHeadroomTrials(j.blockWriters).FindShortage)
 	}
 	if err != nil {
 		return err

@@ -30,6 +30,9 @@ func TestWriteThatCannotBeMirroredStopsOnlyTheMirror(t *testing.T) {
 		"large row": {
 			`UPDATE accounts SET document = repeat('x', 2000000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
 		},
+		"row that a slow expression cannot process in 50 ms": {
+			`UPDATE accounts SET document = repeat('x', 100000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
+		},
 		"large compressed row": {
 			`UPDATE accounts SET status = repeat('x', 1100000), balance = 50 WHERE id = 1`, `SELECT`, "SQLSTATE " + pgerrcode.ProgramLimitExceeded,
 		},

@@ -59,13 +59,12 @@ func (l *Landing) waitAfterOverload(ctx context.Context) error {
 }
 
 // waitForHeadroom precedes the creation of the job's triggers.
-func (j *job) waitForHeadroom(ctx context.Context) error {
-	trials := j.stager.Load.NewHeadroomTrials(j.blockWriters)
+func (j *job) waitForHeadroom(ctx context.Context, findShortage func(context.Context) (string, error)) error {
 	quickTimeout := quickHeadroomTimeout
 	if isBulkChange(j.request) {
 		quickTimeout = j.stager.Config.SnapshotTimeout.Duration()
 	}
-	err := j.waitForBlockers(ctx, primaryload.SampleInterval, quickTimeout, func() (string, error) { return trials.FindShortage(ctx) })
+	err := j.waitForBlockers(ctx, primaryload.SampleInterval, quickTimeout, func() (string, error) { return findShortage(ctx) })
 	_, j.lacksHeadroom = errors.AsType[*model.Refusal](err)
 	return err
 }

@@ -161,8 +161,8 @@ RETURN pg_catalog.format($body$
       secret pg_catalog.text := pgland_shadow.admit_write(
         %1$s, pg_catalog.abs(pg_catalog.pg_sequence_last_value('pgland_shadow.state_%1$s')), TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND NOT %4$s);
     BEGIN
-      -- No timer can interrupt the copying of a large row.
-      IF secret IS NOT NULL AND pg_catalog.int8gt(%5$s, 1048576) THEN
+      -- No timer can interrupt the copying of a large row, or the change's expressions on it.
+      IF secret IS NOT NULL AND pg_catalog.int8gt(%5$s, 65536) THEN
         RAISE program_limit_exceeded;
       ELSIF secret IS NOT NULL AND pgland_shadow_%1$s.mirror_%2$s(secret, TG_OP OPERATOR(pg_catalog.=) 'INSERT', %3$s) THEN
         secret := pgland_shadow.add_mirror_cost(started_at);
