@@ -349,3 +349,17 @@ UPDATE accounts SET balance = balance + 1 WHERE id = 1;`).ID
 	h.landWithReason(id, "")
 	require.EqualValues(t, 3, h.queryInteger("SELECT max(id) FROM roles"))
 }
+
+func TestCheckerReplaysAnImpliedUniqueIndex(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	h.startChecker(singleProbe)
+	for _, source := range []string{
+		"-- pgland:migration\nCREATE UNIQUE INDEX open_wallets ON wallets (id) WHERE status = 'open';", "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+	} {
+		h.startLanding(source, h.rehearse(source)).requireOutcome(t, "")
+	}
+	require.NoError(t, h.finishChecker().Err())
+	require.EqualValues(t, 1, h.queryInteger(`SELECT count(*) FROM pg_index WHERE indexrelid = 'open_wallets'::regclass AND indisunique`))
+}

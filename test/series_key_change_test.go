@@ -266,3 +266,32 @@ func TestSeriesRepeatsAnAnalysisThatWasTerminated(t *testing.T) {
 	h.landWithReason(id, "")
 	require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points <> 1"))
 }
+
+// The new primary has the row lists up to the last landed part. The move commits on it while no server runs.
+func TestJoinedSeriesContinuesAfterAFailoverUnlessARowHasMoved(t *testing.T) {
+	t.Parallel()
+	for customerSQL, expectedReason := range map[string]model.Reason{`INSERT INTO cards VALUES (5001, 1700)`: "", `UPDATE cards SET wallet_id = 1900 WHERE id = 5000`: model.ReasonDrift} {
+		t.Run(customerSQL, func(t *testing.T) {
+			h := newHarness(t)
+			h.createCards(", PRIMARY KEY (id)")
+			id := h.rehearseAfter("", childSource).ID
+			secondPartLock := h.lockRows("cards WHERE id = 501")
+			h.lockRows("cards WHERE id = 1001")
+			_, err := h.api.RequestLanding(h.ctx, id)
+			require.NoError(t, err)
+			h.waitForSQL("SELECT true FROM cards WHERE id = 20 AND points = 1")
+			h.execute(`DELETE FROM wallets WHERE id = 1800; DELETE FROM cards WHERE id = 1800; INSERT INTO cards VALUES (5000, 700)`)
+			require.NoError(t, secondPartLock.Rollback(h.ctx))
+			h.waitForProgress(id, "id <= '1000' have landed")
+			require.NoError(t, h.Servers[0].Kill(h.ctx))
+			require.NoError(t, h.Nodes[0].Kill(h.ctx))
+			_, err = h.Failover(h.ctx)
+			require.NoError(t, err)
+			h.database.Reset()
+			h.execute(customerSQL)
+			h.startServer(h.Servers[0])
+			h.landWithReason(id, expectedReason)
+			require.Zero(t, h.queryInteger("SELECT count(*) FROM cards WHERE points > 1 OR points = 0 AND $1", expectedReason == ""))
+		})
+	}
+}

@@ -262,7 +262,7 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 	case unknownTable != "":
 		refusal.Table = unknownTable
 		refusal.Message = fmt.Sprintf("someone has written rows of %s whose earlier reference to %s pgland cannot determine", unknownTable, current.Key.Table)
-		refusal.Hint = "The landed parts stay. To allow updates of that table during a series, name it in `pgland:batch`, or give it REPLICA IDENTITY FULL."
+		refusal.Hint = "The landed parts stay. To allow updates of that table during a series, name it in `pgland:batch`."
 	case g.lists != nil && g.lists.isFull():
 		refusal.Message = "customers have inserted more rows into a joined table than pgland can examine for changed references"
 	default:

@@ -5,7 +5,6 @@ package series
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,7 +53,7 @@ type listDefinition struct {
 	// StableIndexes is [seal.MoveSource.StableIndexes] for listParents.
 	StableIndexes []int
 	Script        string
-	// Signature is the [Key.Signature] of KeyColumns and Identity.
+	// Signature is the result of readSignature.
 	Signature      string
 	HasRowSecurity bool
 	// Storage is from the start of the series.
@@ -68,12 +67,12 @@ func (l listDefinition) readStorageVersions(ctx context.Context, querier catalog
 	err = querier.QueryRow(ctx, `
 		SELECT ARRAY(SELECT relfilenode FROM pg_catalog.pg_class WHERE oid = target OR oid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target)) ORDER BY oid)::pg_catalog.text,
 		  ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY ($2::pg_catalog.name[]) ORDER BY attnum)::pg_catalog.text
-		FROM pg_catalog.to_regclass($1) target`, l.Table, l.getSignedKey().Columns).Scan(&versions.Files, &versions.Columns)
+		FROM pg_catalog.to_regclass($1) target`, l.Table, l.listColumns()).Scan(&versions.Files, &versions.Columns)
 	return versions, err
 }
 
 func (d *Division) defineBatchList() listDefinition {
-	return listDefinition{Kind: listKeys, Table: d.key.Table, KeyColumns: d.key.Columns, Identity: d.key.Columns, Signature: d.key.Signature, HasRowSecurity: d.table.HasRowSecurity}
+	return listDefinition{Kind: listKeys, Table: d.key.Table, KeyColumns: d.key.Columns, Identity: d.key.Columns, HasRowSecurity: d.table.HasRowSecurity}
 }
 
 func (d *Division) findListedTable(definition listDefinition) *catalog.Table {
@@ -84,8 +83,15 @@ func (d *Division) findListedTable(definition listDefinition) *catalog.Table {
 	return d.tables.Tables[index]
 }
 
-func (l listDefinition) getSignedKey() Key {
-	return Key{Table: l.Table, Columns: slices.Concat(l.KeyColumns, l.Identity), Signature: l.Signature}
+func (l listDefinition) listColumns() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.KeyColumns, l.Identity))))
+}
+
+// readSignature identifies the table, and the types and collations of the listed columns. Unlike [Key.Signature], it allows SET NOT NULL.
+func (l listDefinition) readSignature(ctx context.Context, querier catalog.Querier) (signature string, err error) {
+	err = querier.QueryRow(ctx, `SELECT ARRAY(SELECT ROW(attrelid, attnum, atttypid, attcollation) FROM pg_catalog.pg_attribute
+		WHERE attrelid = pg_catalog.to_regclass($1) AND attname = ANY ($2::pg_catalog.name[]) ORDER BY attname)::pg_catalog.text`, l.Table, l.listColumns()).Scan(&signature)
+	return signature, err
 }
 
 // defineLists returns the batch table's lists, and then those of the tables that the file updates, deletes from or joins by the key.
@@ -100,7 +106,10 @@ func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (defin
 		return nil, err
 	}
 	batchList := d.defineBatchList()
-	batchList.Storage, err = batchList.readStorageVersions(ctx, connection)
+	batchList.Signature, err = batchList.readSignature(ctx, connection)
+	if err == nil {
+		batchList.Storage, err = batchList.readStorageVersions(ctx, connection)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +203,7 @@ func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, t
 		definition.Kind = listVersions
 	}
 	if err == nil {
-		definition.Signature, err = definition.getSignedKey().readSignature(ctx, connection)
+		definition.Signature, err = definition.readSignature(ctx, connection)
 	}
 	if err == nil {
 		definition.Storage, err = definition.readStorageVersions(ctx, connection)
@@ -205,10 +214,7 @@ func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, t
 // verifyListDefinitions returns a *model.Refusal if a listed table was altered so that its rows cannot be followed.
 func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Querier, definitions []listDefinition) error {
 	for _, definition := range definitions {
-		err := definition.getSignedKey().VerifySignature(ctx, querier)
-		if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
-			refusal.Message = definition.describeAlteration()
-		}
+		signature, err := definition.readSignature(ctx, querier)
 		if err != nil {
 			return err
 		}
@@ -218,7 +224,8 @@ func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Qu
 		}
 		isConverted := storage.Files != definition.Storage.Files && storage.Columns != definition.Storage.Columns
 		table := d.findListedTable(definition)
-		if isConverted || definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
+		if signature != definition.Signature || isConverted ||
+			definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
 			return &model.Refusal{Reason: model.ReasonUnsupported, Table: definition.Table, Message: definition.describeAlteration()}
 		}
 	}
@@ -226,8 +233,7 @@ func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Qu
 }
 
 func (l listDefinition) describeAlteration() string {
-	columns := slices.Compact(slices.Sorted(slices.Values(l.getSignedKey().Columns)))
-	return fmt.Sprintf("table %s or its key (%s) was altered during the series", l.Table, strings.Join(columns, ", "))
+	return fmt.Sprintf("table %s or its key (%s) was altered during the series", l.Table, strings.Join(l.listColumns(), ", "))
 }
 
 // readWithScript calls read in a short read-only transaction, after script and with the output settings of the change feed.

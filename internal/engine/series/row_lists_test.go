@@ -215,7 +215,8 @@ func TestJoinedRowsAreListedWithTheFilesSettingsAndPrivileges(t *testing.T) {
 		CREATE TABLE notes (id int PRIMARY KEY, account_id int, body text); INSERT INTO notes SELECT id, id FROM accounts;
 		ALTER TABLE cards ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON cards USING (tenant = current_setting('app.tenant')::int);
 		REVOKE SELECT ON notes FROM app; GRANT SELECT (account_id) ON notes TO app`)
-	f.startSeries(batchAccounts + `CREATE TEMP TABLE input (id int) ON COMMIT DROP; SET LOCAL app.tenant = 1; UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
+	f.startSeries(batchAccounts + `CREATE TEMP TABLE input (id int) ON COMMIT DROP; DELETE FROM accounts WHERE id = 0;
+		SET LOCAL app.tenant = 1; UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
 	require.NoError(t, f.landPart(3))
 	require.NoError(t, f.replaceLeader(`SET LOCAL app.tenant = 1; UPDATE cards SET account_id = 8 WHERE id = 1`))
 	err := f.landPart(9)
@@ -271,10 +272,11 @@ func TestConversionOfAKeyStopsTheSeries(t *testing.T) {
 		`ALTER TABLE accounts ALTER id TYPE int USING 10 - id`:              true,
 		`ALTER TABLE cards ALTER points TYPE int USING 0`:                   false,
 		`ALTER TABLE cards ALTER account_id SET DEFAULT 1`:                  false,
+		`ALTER TABLE cards ALTER account_id SET NOT NULL`:                   false,
 		`VACUUM FULL accounts, cards`:                                       false,
 	} {
 		for _, hasLeader := range []bool{true, false} {
-			f.commit(`DELETE FROM cards; DELETE FROM accounts; INSERT INTO accounts SELECT generate_series(1, 9); INSERT INTO cards SELECT id, id FROM accounts`)
+			f.commit(`ALTER TABLE cards ALTER account_id DROP NOT NULL; DELETE FROM cards; DELETE FROM accounts; INSERT INTO accounts SELECT generate_series(1, 9); INSERT INTO cards SELECT id, id FROM accounts`)
 			f.startSeries(batchAccounts + `UPDATE cards SET points = 1 FROM accounts WHERE accounts.id = account_id`)
 			require.NoError(t, f.landPart(3))
 			var err error
