@@ -2,6 +2,7 @@ package shadow_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -183,4 +184,21 @@ func TestCleanupWaitsForAnUncommittedCopyOfTheGuard(t *testing.T) {
 	pgtest.Execute(t, migration, `COMMIT`)
 	f.waitForCleanup()
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM archive`))
+}
+
+// This is expected to fail: the guard cannot tell the inner loop's query from one that the compiled function runs.
+func TestDynamicLoopInsideOneThatCallsACompiledFunctionSpansASwap(t *testing.T) {
+	f := newFixture(t, `CREATE EXTENSION pgcrypto;
+		CREATE FUNCTION read_nested(OUT seen bigint) LANGUAGE plpgsql AS $$BEGIN
+		  FOR seen IN SELECT length(digest('', 'md5')) LOOP FOR seen IN EXECUTE '`+readPointsSQL+`' LOOP END LOOP; END LOOP; END$$;`)
+	reader := pgtest.Connect(t, f.AppURL+"&application_name=customer")
+	readError := make(chan error, 1)
+	var startReader sync.Once
+	f.landBeside(addPoint, func() {
+		startReader.Do(func() {
+			f.startBlocked(func() { readError <- sendScript(t, reader, `SELECT read_nested()`, &strings.Builder{}) })
+		})
+	})
+	require.Equal(t, pgerrcode.SerializationFailure, sqlstate.GetCode(<-readError))
+	t.Skip("expected failure: the volatile function got 40001")
 }

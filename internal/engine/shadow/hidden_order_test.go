@@ -163,3 +163,12 @@ func TestCommutativeTriggerUpdatesOfOneRowAreStaged(t *testing.T) {
 		`UPDATE bills SET is_paid = true FROM (SELECT id FROM bills ORDER BY id DESC) sorted WHERE sorted.id = bills.id`: "",
 	})
 }
+
+// This is expected to fail: an ORDER BY for DISTINCT ON does not decline the change, because most backfills beside an audit trigger have one.
+func TestAuditIdentifiersFollowTheOrderOfDistinctOn(t *testing.T) {
+	f := startScenario(t, scenario{schema: invoicesSQL + `INSERT INTO invoices SELECT id FROM items;
+		CREATE TRIGGER logged AFTER UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION log_invoice();`})
+	f.requireLanded(f.newLanding(f.submit(`UPDATE invoices SET number = value FROM (SELECT DISTINCT ON (id) id, value FROM items ORDER BY id DESC) newest WHERE newest.id = invoices.id`)))
+	require.Equal(t, "false", f.queryText(`SELECT array_agg(id ORDER BY number) = array_agg(id ORDER BY id DESC) FROM invoice_log`))
+	t.Skip("expected failure: the audit rows are not numbered in the subquery's order")
+}
