@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** For a read that ignores inserts, such a delete is a conflict, and the read is not routed by its baseline. Removing the baseline was rejected: every update of the table would conflict.
 
-**Cost.** Unmeasured. The delete of any row that was inserted during the attempt now fails it, if a traced upsert has collided in that table.
+A second tester showed that this starved a loop beside a busy job queue. The plan of an insert of one row has its values, so that collision is now an ordinary read of the rows with its unique keys.
 
-**Test.** `TestCollisionWithARowThatIsInsertedAndDeletedConflicts`.
+**Cost.** Unmeasured. After a collision of an insert of several rows, or in a table with partitions or a `BEFORE` trigger, any delete from that table fails the attempt.
+
+**Tests.** `TestCollisionWithARowThatIsInsertedAndDeletedConflicts` and `TestCollisionOfOneRowConflictsOnlyWithItsKey`.

@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -247,13 +248,33 @@ func TestCollisionWithARowThatIsInsertedAndDeletedConflicts(t *testing.T) {
 		{map[int]string{beforeChange: "INSERT INTO jobs (user_id) VALUES (1)", beforeSeal: "DELETE FROM jobs WHERE user_id = 1"}, true},
 		{map[int]string{beforeChange: "INSERT INTO jobs (user_id) VALUES (1)", beforeSeal: "INSERT INTO jobs (user_id) VALUES (3)"}, false},
 	} {
-		_, conflicts, err := f.sealLive(t, hideSQL("INSERT INTO jobs (user_id) VALUES (1) ON CONFLICT DO NOTHING"), defaultProbeRows, func(moment int) {
+		_, conflicts, err := f.sealLive(t, hideSQL("INSERT INTO jobs (user_id) SELECT generate_series(1, 1) ON CONFLICT DO NOTHING"), defaultProbeRows, func(moment int) {
 			if test.writes[moment] != "" {
 				f.Exec(t, test.writes[moment])
 			}
 		})
 		require.NoError(t, err)
 		assert.Equal(t, test.hasConflicts, len(conflicts) > 0, test.writes)
+	}
+}
+
+func TestCollisionOfOneRowConflictsOnlyWithItsKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE jobs (id serial PRIMARY KEY, removed int, queue text, user_id int, UNIQUE (queue, user_id)); ALTER TABLE jobs DROP removed`)
+	f.method = footprint.MethodObserved
+	const source = `DO $$ BEGIN FOR i IN 1..9 LOOP
+		EXECUTE lower('INSERT INTO jobs (queue, user_id) VALUES (''mail'', $1) ON CONFLICT DO NOTHING') USING i; END LOOP; END $$`
+	for deletedID, hasConflicts := range map[int]bool{1: true, 8: true, 9: true, 20: false} {
+		f.Exec(t, `DELETE FROM jobs; INSERT INTO jobs (queue, user_id) VALUES ('mail', 1), ('mail', 8), ('mail', 9)`)
+		_, conflicts, err := f.sealLive(t, source, defaultProbeRows, func(moment int) {
+			if moment == beforeChange {
+				f.Exec(t, `INSERT INTO jobs (queue, user_id) VALUES ('mail', 20)`)
+			} else if moment == beforeSeal {
+				f.Exec(t, fmt.Sprint(`DELETE FROM jobs WHERE user_id = `, deletedID))
+			}
+		})
+		require.NoError(t, err)
+		assert.Equal(t, hasConflicts, len(conflicts) > 0, deletedID)
 	}
 }
 

@@ -162,7 +162,7 @@ func (o *observer) addQuery(query *trace.Query) {
 		}
 	}
 	for _, target := range query.Collisions {
-		o.addCollision(o.findTable(target), env)
+		o.addCollision(o.findTable(target), query.CollidingValues, env)
 	}
 }
 

@@ -59,19 +59,45 @@ func (o *observer) hasCalledCompiledCode() bool {
 	})
 }
 
-// addCollision reads the rows that ON CONFLICT found. They are unknown, and only need to remain.
-func (o *observer) addCollision(table *tableDefinition, env environment) {
+// addCollision reads the rows that ON CONFLICT found. Unless insertedValues identify them, they can be any, and only need to remain.
+func (o *observer) addCollision(table *tableDefinition, insertedValues []*trace.InsertedValue, env environment) {
 	if table == nil {
 		return
 	}
 	found := o.newAccess(accessScan, table, env)
-	found.needsOnlyPresence = true
+	rows := findRowsWithValues(table, insertedValues)
+	if rows.resolve(resolveNoValues).IsAll() {
+		found.needsOnlyPresence = true
+	} else {
+		found.conjuncts = []*term{rows}
+		found.hasInexactCondition = true
+	}
 	for _, index := range table.UniqueIndexes {
 		found.columns = sliceset.Add(found.columns, slices.Concat(index.Columns, index.ExpressionColumns)...)
 	}
 	if o.IsLivePart == nil { // DO UPDATE locks the rows that its condition rejects.
 		found.columns = sliceset.Add(found.columns, o.restrictColumns(table, table.ListColumnNames())...)
 	}
+}
+
+// findRowsWithValues returns a superset of the rows of table with which an insert of insertedValues can collide.
+func findRowsWithValues(table *tableDefinition, insertedValues []*trace.InsertedValue) *term {
+	if table.hasBeforeTrigger() || len(table.ChildOIDs) > 0 {
+		return &term{}
+	}
+	values := map[string]*column{}
+	for _, definition := range table.Columns {
+		values[definition.Name] = &column{}
+		index := slices.IndexFunc(insertedValues, func(value *trace.InsertedValue) bool { return value.ColumnNumber == definition.Number })
+		if index >= 0 && !definition.IsGenerated {
+			values[definition.Name] = &column{literals: insertedValues[index].ListLiterals(), isGenerated: insertedValues[index].IsSequenceValue}
+		}
+	}
+	rows := findCollidingRows(&access{table: table}, nil, nil, values)
+	if len(rows.operands) == 0 { // The value of the sequence has collided.
+		return &term{}
+	}
+	return rows
 }
 
 // addWrittenTable adds what the writes to a table read: its unique indexes, the

@@ -97,6 +97,7 @@ func (r *planReader) readExpressions(parameters string) error {
 	for _, current := range r.expressions {
 		texts = append(texts, current.text)
 	}
+	texts = append(texts, r.collidingOutput...)
 	lists, err := scanLists(strings.Join(texts, ";"))
 	if err != nil || len(lists) != len(texts) {
 		return fmt.Errorf("the expressions of a plan cannot be scanned: %w", err)
@@ -106,6 +107,9 @@ func (r *planReader) readExpressions(parameters string) error {
 		if current.kind == pg.Token_SCONST {
 			replacements[lists[0].getText(index-2)] = tokenList{current}
 		}
+	}
+	if len(r.query.Collisions) == 1 {
+		r.query.CollidingValues = listInsertedValues(lists[1+len(r.expressions):], replacements)
 	}
 	for name, output := range r.subplans {
 		if tokens := lists[slices.Index(texts, output)]; tokens.isColumn() && len(tokens) > 1 {

@@ -128,6 +128,8 @@ type planReader struct {
 	// locksRows is true if the statement ends in FOR UPDATE.
 	locksRows   bool
 	unknownType string
+	// collidingOutput has the expression for each column of a colliding insert of one row.
+	collidingOutput []string
 }
 
 // parsePlan returns nil if the plan reads no table. stepSQL is the text of the current step.
@@ -292,6 +294,7 @@ func (r *planReader) addInsert(node *planNode) {
 	}
 	if node.CollisionCount > 0 && (node.Resolution != "UPDATE" || node.ConflictFilter != "") {
 		r.query.Collisions = append(r.query.Collisions, node.Relation)
+		r.collidingOutput = node.listSoleRowOutput()
 	}
 }
 

@@ -30,6 +30,8 @@ type Query struct {
 	FunctionNames []string
 	// Collisions lists the tables in which ON CONFLICT found a row that it may not have written.
 	Collisions []Relation
+	// CollidingValues has those values of the colliding row that are known, if the statement inserts one row.
+	CollidingValues []*InsertedValue
 	// Upserts lists the targets of ON CONFLICT DO UPDATE.
 	Upserts []Relation
 }

@@ -231,6 +231,9 @@ func (r *Recorder) addPlan(text, callStack string) {
 	for index, condition := range query.Conditions {
 		r.byteCount += merged.Conditions[index].addInstance(condition.literals)
 	}
+	for index, value := range query.CollidingValues {
+		r.byteCount += merged.CollidingValues[index].addInstance(value)
+	}
 	if len(r.Queries) > maxQueryCount || r.byteCount > maxByteCount {
 		r.Failure = "the proposal executes too many different statements"
 	}
