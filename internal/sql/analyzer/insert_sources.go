@@ -21,22 +21,27 @@ type sourceFinder struct {
 }
 
 // markInsertSource takes an insert into target, the output of its query, and the accesses of that query and its WITH clause.
-// It sets decidesNoInsert for each scan of target that is a source, or only computes a value. ON CONFLICT makes an insert depend on its values.
+// It sets decidesNoInsert for each scan of target that is a source, or only gives max() as a value. ON CONFLICT makes an insert depend on its values.
 func (a *analyzer) markInsertSource(insert *pg.InsertStmt, output *relation, accesses []*access, target *tableDefinition) {
 	if !slices.ContainsFunc(accesses, func(current *access) bool { return current.table.RootOID == target.RootOID }) {
 		return
 	}
 	query := insert.SelectStmt.GetSelectStmt()
 	finder := sourceFinder{a, insert, slices.Concat(insert.WithClause.GetCtes(), query.GetWithClause().GetCtes())}
-	testsValues := insert.OnConflictClause != nil
-	names := finder.listSources(query, testsValues)
+	names := finder.listSources(query)
+	queries := []*pg.SelectStmt{query}
 	syntax.Walk(slices.Concat(query.GetTargetList(), query.GetValuesLists()), func(node any) bool {
 		link, isLink := node.(*pg.SubLink)
-		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && !testsValues {
-			names = append(names, listOwnTables(link.Subselect.GetSelectStmt())...)
+		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+			queries = append(queries, link.Subselect.GetSelectStmt())
 		}
-		return !isLink && !isNodeOf[*pg.FuncCall](node) // A function can return a set.
+		return !isLink && !isNodeOf[*pg.FuncCall](node) && !isNodeOf[*pg.CaseExpr](node) // A function can return a set.
 	})
+	for _, candidate := range queries {
+		if insert.OnConflictClause == nil && isMaximumQuery(candidate) {
+			names = append(names, candidate.FromClause[0].GetRangeVar())
+		}
+	}
 	for _, current := range accesses {
 		current.decidesNoInsert = current.decidesNoInsert || current.table.RootOID == target.RootOID && slices.Contains(names, current.location.Name)
 	}
@@ -46,6 +51,20 @@ func (a *analyzer) markInsertSource(insert *pg.InsertStmt, output *relation, acc
 			value.addNullEquality(a.identifyColumn(value))
 		}
 	}
+}
+
+// isMaximumQuery reports whether query selects max() of one table, outside any call or CASE, and has no HAVING clause.
+func isMaximumQuery(query *pg.SelectStmt) (hasMaximum bool) {
+	if len(query.GetFromClause()) != 1 || query.FromClause[0].GetRangeVar() == nil || query.HavingClause != nil {
+		return false
+	}
+	syntax.Walk(query.TargetList, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		hasMaximum = hasMaximum || name == "max"
+		return !isCall && !isNodeOf[*pg.SubLink](node) && !isNodeOf[*pg.CaseExpr](node)
+	})
+	return hasMaximum
 }
 
 // listOwnTables returns the tables that are inner items of the FROM clause of query.
@@ -74,39 +93,24 @@ func listInnerItems(items []*pg.Node) (inner []*pg.Node) {
 	return inner
 }
 
-// listSources returns the tables from which query takes its rows. With testsValues, the values of one
-// output row can decide an insert, so none may depend on other rows, as that of an aggregate does.
-func (f sourceFinder) listSources(query *pg.SelectStmt, testsValues bool) (names []*pg.RangeVar) {
-	if query == nil {
+// listSources returns the tables from which query takes its rows, if no output row depends on the absence of another row of them.
+func (f sourceFinder) listSources(query *pg.SelectStmt) (names []*pg.RangeVar) {
+	if query == nil || query.HavingClause != nil || query.LimitCount != nil || query.LimitOffset != nil || syntax.Contains(query.TargetList, f.isAggregateCall) ||
+		slices.ContainsFunc(query.DistinctClause, func(key *pg.Node) bool { return key.GetNode() != nil }) {
 		return nil
 	}
-	combinesRows := query.LimitCount != nil || query.LimitOffset != nil || syntax.Contains(query.TargetList, f.isAggregateCall) ||
-		slices.ContainsFunc(query.DistinctClause, func(key *pg.Node) bool { return key.GetNode() != nil })
-	hasCall := syntax.Contains(query.TargetList, func(node any) bool { // A function can return a set, whose size depends on its arguments.
-		call, isCall := node.(*pg.FuncCall)
-		return isCall && !f.isAggregateCall(call) && syntax.Contains(call.Args, func(argument any) bool { return isNodeOf[*pg.ColumnRef](argument) || f.isAggregateCall(argument) })
-	})
-	if query.HavingClause != nil || combinesRows && (testsValues || hasCall) {
-		return nil
+	if query.Op == pg.SetOperation_SETOP_UNION {
+		return append(f.listSources(query.Larg), f.listSources(query.Rarg)...)
 	}
-	switch query.Op {
-	case pg.SetOperation_SETOP_UNION:
-		return append(f.listSources(query.Larg, testsValues), f.listSources(query.Rarg, testsValues)...)
-	case pg.SetOperation_SETOP_EXCEPT, pg.SetOperation_SETOP_INTERSECT:
-		return f.listSources(query.Larg, true)
-	default:
-	}
-	isSoleItem := len(query.FromClause) == 1 && query.FromClause[0].GetJoinExpr() == nil
-	testsValues = testsValues || hasCall || query.WhereClause != nil || len(query.GroupClause) > 0 || !isSoleItem
 	for _, item := range listInnerItems(query.FromClause) {
-		names = append(names, f.listSources(item.GetRangeSubselect().GetSubquery().GetSelectStmt(), testsValues)...)
+		names = append(names, f.listSources(item.GetRangeSubselect().GetSubquery().GetSelectStmt())...)
 		name := item.GetRangeVar()
 		if name == nil {
 			continue
 		}
 		common := f.findCommonTable(name)
 		names = append(names, cmp.Or(common.GetUpdateStmt().GetRelation(), common.GetDeleteStmt().GetRelation(), name))
-		names = append(names, f.listSources(common.GetSelectStmt(), testsValues)...)
+		names = append(names, f.listSources(common.GetSelectStmt())...)
 	}
 	return names
 }
@@ -139,7 +143,7 @@ func (f sourceFinder) findCommonTable(name *pg.RangeVar) *pg.Node {
 func (a *analyzer) isSourceOfLoop(scan *access, inserts []*write) bool {
 	body := scan.location.Body
 	loop := scan.location.Fragment
-	if body == nil || len(loop.IntoTargets) == 0 || !slices.Contains(sourceFinder{analyzer: a}.listSources(loop.Node.GetSelectStmt(), true), scan.location.Name) {
+	if body == nil || len(loop.IntoTargets) == 0 || !slices.Contains(sourceFinder{analyzer: a}.listSources(loop.Node.GetSelectStmt()), scan.location.Name) {
 		return false
 	}
 	following := body.Fragments[slices.IndexFunc(body.Fragments, func(fragment syntax.Fragment) bool { return fragment.Node == loop.Node })+1:]
