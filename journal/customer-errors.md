@@ -57,6 +57,9 @@ It does now, and a change with over 1,000 rows to lock is no longer timed as a c
 That left exposed every row that the landing updated without having locked it. `TestRowThatBeganToMatchIsLockedBeforeItsUpdate` asserts that
 state of the row, as an expected failure. The error itself has no test, because only a debugger holds a backend in that window.
 
+A later review found no further way. A search for the rows that began to match would run the statement's conditions twice inside the fence, with their side effects, and would miss the updates of functions and cascades.
+A row trigger can lock only after PostgreSQL has taken the same lock under the updater's ID. A stronger lock there would block the foreign keys' checks of customers.
+
 ### Every row
 
 This was removed again, because it [kept restarted nodes closed](bugs/subtransaction-overflow.md).

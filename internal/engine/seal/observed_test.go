@@ -267,15 +267,26 @@ func TestCollisionOfOneRowConflictsOnlyWithItsKey(t *testing.T) {
 	for deletedID, hasConflicts := range map[int]bool{1: true, 8: true, 9: true, 20: false} {
 		f.Exec(t, `DELETE FROM jobs; INSERT INTO jobs (queue, user_id) VALUES ('mail', 1), ('mail', 8), ('mail', 9)`)
 		_, conflicts, err := f.sealLive(t, source, defaultProbeRows, func(moment int) {
-			if moment == beforeChange {
+			switch moment {
+			case beforeChange:
 				f.Exec(t, `INSERT INTO jobs (queue, user_id) VALUES ('mail', 20)`)
-			} else if moment == beforeSeal {
+			case beforeSeal:
 				f.Exec(t, fmt.Sprint(`DELETE FROM jobs WHERE user_id = `, deletedID))
 			}
 		})
 		require.NoError(t, err)
 		assert.Equal(t, hasConflicts, len(conflicts) > 0, deletedID)
 	}
+}
+
+// This is expected to fail: a plan does not show the values of an insert of several rows.
+func TestCollisionOfSeveralRowsConflictsOnlyWithTheirKeys(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE jobs (id serial PRIMARY KEY, user_id int UNIQUE); INSERT INTO jobs (user_id) VALUES (1), (20)`)
+	f.method = footprint.MethodObserved
+	source := hideSQL("INSERT INTO jobs (user_id) SELECT generate_series(1, 2) ON CONFLICT DO NOTHING")
+	require.NotEmpty(t, f.sealAfterWrite(t, source, "DELETE FROM jobs WHERE user_id = 20", beforeSeal))
+	t.Skip("expected failure: the delete of a row with another key is a conflict")
 }
 
 func TestTraceNarrowsSchemaObjects(t *testing.T) {
