@@ -35,7 +35,7 @@ func TestQueueOfAFailingProposalCountsAsContention(t *testing.T) {
 	h.landWithReason(newID, "")
 }
 
-// The pool's sessions queue for one row from before the first proposal, while another session keeps committing.
+// The pool's sessions queue for a row and for a table from before the first proposal, while another session keeps committing.
 func TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool(t *testing.T) {
 	t.Parallel()
 	h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.max_scheduling_delay = '50ms'\nscheduler.contention_timeout = '2s'")
@@ -44,8 +44,10 @@ func TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool(t *testing.T)
 		h.rehearseAfter("", "UPDATE accounts SET balance = balance + 1 WHERE abs(id) = 1").ID,
 		h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD note text").ID,
 	}
-	h.execute(`CREATE TABLE counters (id int PRIMARY KEY); INSERT INTO counters VALUES (1)`)
+	h.execute(`CREATE TABLE counters (id int PRIMARY KEY); INSERT INTO counters VALUES (1); CREATE TABLE events (id int PRIMARY KEY)`)
 	h.lockRows("counters")
+	_, err := h.lockRows("events").Exec(h.ctx, `LOCK events IN EXCLUSIVE MODE`)
+	require.NoError(t, err)
 	ctx, stopCustomers := context.WithCancel(h.ctx)
 	var customers sync.WaitGroup
 	defer customers.Wait()
@@ -59,7 +61,8 @@ func TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool(t *testing.T)
 			}
 		})
 	}
-	for range 30 {
+	for range 15 {
+		startCustomer(`SELECT FROM events FOR UPDATE`)
 		startCustomer(`SELECT FROM counters FOR UPDATE`)
 	}
 	startCustomer(`DO $$ BEGIN FOR i IN 1 .. 100 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; PERFORM pg_sleep(0.01); END $$`)

@@ -105,6 +105,8 @@ Ten trials in a row drained in these times, in ms. The limit of 40 ms was chosen
 
 A first version took the majority of three trials within 45 ms, every 10 s. It would have passed 56,600 after a few tries, so slow trials now count against later fast ones.
 A first version of the exhausted pool counted advisory locks and long waits, so 17 idle workers would have refused every landing.
+An independent model tester then showed that 32 clients on one hot row refused migrations and large changes of any table, and kept a cancelled step's index from being removed.
+The rule now needs waits both for rows and for shared resources, which the traces of runs 37 to 47 have, and a cleanup ignores it. **No run below has that narrower rule.**
 
 ## The time of a swap
 
@@ -166,7 +168,7 @@ The steal time is in cores, in the quiet period and in the parts. The cells are 
 
 In run 70, p99.9 was 467 ms during 81 s of staging. Customers then fell behind, and the landing removed its triggers. Its steal time is the host's figure for the whole run, and it had no tracer.
 
-**Cost.** The trials take 0.7 s and three waits of 15 ms. At 56,600 writes/s no large change lands. Beside an exhausted pool, which includes a closed loop of over 16 waiting clients, a landing that blocks customers
+**Cost.** The trials take 0.7 s and three waits of 15 ms. At 56,600 writes/s no large change lands. Beside an exhausted pool, which can be a closed loop of many clients, a landing that blocks customers
 is refused after `contention_timeout`. Each sample has a second pass over the sessions, which was not timed.
 
 **Tests.** `exhausted_pool_test.go` in internal/cluster/primaryload, `headroom_test.go` in internal/engine/shadow, `TestWatchdogsExamineNoWaiterThatTheirSessionCannotBlock` in internal/engine/fence,
@@ -178,4 +180,4 @@ and `TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool` in test. The
 - Headroom is tested once. A primary that loses it later keeps the triggers until customers lag, and for 4 s from a million rows (runs 50, 57, 64, 66 and 70). Those runs had no control without a proposal.
 - Small landings get no trial (runs 65 and 67). The last attempt's insert is not interrupted.
 - A swap leaves p99.9 at the limit, and exceeded it in run 68.
-- A pool with at most 16 waiting statements can still be its own baseline.
+- A small pool, or one that queues only for rows, can still be its own baseline.

@@ -42,6 +42,8 @@ type Limits struct {
 type Work struct {
 	// BlocksCustomers is true if customers are likely to wait for the attempt.
 	BlocksCustomers bool
+	// IsCleanup is true for the removal of objects that can fail customers' writes. An exhausted pool, which can last, does not delay it.
+	IsCleanup bool
 	// Duration is the time that the proposal's SQL took in its rehearsal.
 	Duration time.Duration
 }
@@ -64,7 +66,7 @@ func (h *History) FindWaitReason(work Work, limits Limits) string {
 		return fmt.Sprintf("the standbys lag by more than %s", limits.MaxReplicationLag)
 	case sample.TakenAt.Sub(h.diskStalledAt) < diskRecoveryTime:
 		return "the primary's disk is stalling customers' writes"
-	case work.BlocksCustomers && h.hasExhaustedPool(limits):
+	case work.BlocksCustomers && !work.IsCleanup && h.hasExhaustedPool(limits):
 		return ExhaustedPoolReason
 	case work.BlocksCustomers && h.getSchedulingDelay() > limits.MaxSchedulingDelay:
 		return fmt.Sprintf("processes on the primary wait for a CPU for more than max_scheduling_delay (%s), and fences have no priority: %s",

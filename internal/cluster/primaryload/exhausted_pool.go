@@ -14,7 +14,7 @@ const (
 	maxProtectedDelay = 50 * time.Millisecond
 
 	// ExhaustedPoolReason is the result of [Monitor.FindWaitReason] while customers' connection pools are exhausted.
-	ExhaustedPoolReason = "customers are behind: nearly all sessions of their connection pool are busy, and queue for rows or for PostgreSQL's internal locks"
+	ExhaustedPoolReason = "customers are behind: nearly all sessions of their connection pool are busy, and queue both for rows and for shared resources such as the WAL"
 )
 
 // protectsLatency is false if l allows a process to wait longer for a CPU than customers may wait, as on a developer's machine.

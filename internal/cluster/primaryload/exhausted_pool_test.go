@@ -3,6 +3,8 @@ package primaryload
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +26,7 @@ func TestExhaustedPoolNeverBecomesTheBaseline(t *testing.T) {
 		assert.Equal(t, ExhaustedPoolReason, monitor.FindHeadroomShortage(), name)
 		assert.Equal(t, ExhaustedPoolReason, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), name)
 		assert.Empty(t, monitor.history.FindWaitReason(Work{}, testLimits), name)
+		assert.Empty(t, monitor.history.FindWaitReason(Work{BlocksCustomers: true, IsCleanup: true}, testLimits), name)
 		assert.True(t, monitor.hasCurrentLag(), name)
 		assert.True(t, monitor.AreCustomersDelayed(), name)
 
@@ -54,21 +57,23 @@ func TestQueueOfAStallOrADevelopersMachineIsNoExhaustedPool(t *testing.T) {
 }
 
 const (
-	lockRowSQL      = `SELECT FROM accounts FOR UPDATE`
-	lockAdvisorySQL = `SELECT pg_advisory_xact_lock(1)`
+	lockRowSQL   = `SELECT FROM accounts FOR UPDATE`
+	lockTableSQL = `TRUNCATE ledger`
+	// waiterCount sessions are a queue for one kind of lock.
+	waiterCount = 9
 )
 
-// startWaiters returns a pool for samples, and a session that holds the lock of lockSQL. waiterCount customers
-// repeat that statement, with lockTimeout, until they get the lock.
-func startWaiters(t *testing.T, waiterCount int, lockSQL, lockTimeout string) (*installtest.Database, *primary.Pool, *pgx.Conn) {
-	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)`)
+// startWaiters returns a pool for samples, and a session that holds the locks of lockStatements. For
+// each of those, waiterCount customers repeat it, with lockTimeout, until they get the lock.
+func startWaiters(t *testing.T, lockTimeout string, lockStatements ...string) (*installtest.Database, *primary.Pool, *pgx.Conn) {
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1); CREATE TABLE ledger (id int PRIMARY KEY)`)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	holder := pgtest.Connect(t, database.AppURL)
-	pgtest.Execute(t, holder, `BEGIN; `+lockSQL)
+	pgtest.Execute(t, holder, `BEGIN; `+strings.Join(lockStatements, ";"))
 	var customers sync.WaitGroup
-	for range waiterCount {
+	for _, lockSQL := range slices.Repeat(lockStatements, waiterCount) {
 		connection := pgtest.Connect(t, database.AppURL)
 		pgtest.Execute(t, connection, `SET lock_timeout = '`+lockTimeout+`'`)
 		customers.Go(func() {
@@ -79,7 +84,7 @@ func startWaiters(t *testing.T, waiterCount int, lockSQL, lockTimeout string) (*
 		})
 	}
 	t.Cleanup(customers.Wait)
-	waitForSample(t, pool, func(sample Sample) bool { return sample.ActiveSessionCount == waiterCount })
+	waitForSample(t, pool, func(sample Sample) bool { return sample.ActiveSessionCount == waiterCount*len(lockStatements) })
 	return database, pool, holder
 }
 
@@ -92,34 +97,40 @@ func waitForSample(t *testing.T, pool *primary.Pool, isExpected func(Sample) boo
 }
 
 func TestSampleCountsOnlyTheQueuesOfPoolsWithFewIdleSessions(t *testing.T) {
-	const waiterCount = 4
-	database, pool, _ := startWaiters(t, waiterCount, lockRowSQL, "500ms")
-	for range waiterCount {
+	database, pool, _ := startWaiters(t, "500ms", lockRowSQL, lockTableSQL)
+	for range waiterCount + 1 {
 		pgtest.Connect(t, database.AdminURL)
 	}
-	waitForSample(t, pool, func(sample Sample) bool { return sample.QueuedSessionCount == waiterCount })
-	for range waiterCount {
+	waitForSample(t, pool, func(sample Sample) bool { return sample.QueuedSessionCount == 2*waiterCount })
+	for range waiterCount + 1 {
 		pgtest.Connect(t, database.AppURL)
 	}
-	waitForSample(t, pool, func(sample Sample) bool {
-		return sample.RowWaiterCount == waiterCount && sample.QueuedSessionCount == 0
-	})
+	requireNoQueuedSessions(t, pool)
+}
+
+func requireNoQueuedSessions(t *testing.T, pool *primary.Pool) {
+	t.Helper()
+	for range 20 {
+		sample, err := readSample(t.Context(), pool, false)
+		require.NoError(t, err)
+		require.Zero(t, sample.QueuedSessionCount)
+		time.Sleep(drainPollInterval)
+	}
+}
+
+func TestSampleOmitsTheQueueOfOneHotRow(t *testing.T) {
+	_, pool, _ := startWaiters(t, "500ms", lockRowSQL, lockRowSQL, lockRowSQL)
+	requireNoQueuedSessions(t, pool)
 }
 
 func TestSampleOmitsTheWaitsOfIdleWorkers(t *testing.T) {
-	for lockSQL, lockTimeout := range map[string]string{lockRowSQL: "0", lockAdvisorySQL: "500ms"} {
-		t.Run(lockSQL, func(t *testing.T) {
-			const waiterCount = 4
-			_, pool, _ := startWaiters(t, waiterCount, lockSQL, lockTimeout)
-			waitForSample(t, pool, func(sample Sample) bool {
-				return sample.ActiveSessionCount == waiterCount && sample.QueuedSessionCount == 0
-			})
-		})
-	}
+	_, pool, holder := startWaiters(t, "0", lockRowSQL, lockTableSQL)
+	pgtest.Execute(t, holder, `SELECT pg_sleep(1)`)
+	requireNoQueuedSessions(t, pool)
 }
 
 func TestStagingWaitsUntilTheQueuesOfTrialsDrainInTime(t *testing.T) {
-	_, pool, holder := startWaiters(t, 2*drainedMargin, lockAdvisorySQL, "0")
+	_, pool, holder := startWaiters(t, "0", lockRowSQL)
 	monitor := NewMonitor(pool, testLimits)
 	monitor.history.addSamples(Sample{}, usualTestRate, 10*time.Minute)
 	blockCount := 0
@@ -152,7 +163,7 @@ func TestOccasionalFastDrainsShowNoHeadroom(t *testing.T) {
 
 func TestBacklogOfASmallPoolNeverBecomesTheBaseline(t *testing.T) {
 	monitor := NewMonitor(nil, testLimits)
-	monitor.history.addSamples(Sample{ActiveSessionCount: 12, RowWaiterCount: 10, QueuedSessionCount: 10}, 1000, historyWindow)
+	monitor.history.addSamples(Sample{ActiveSessionCount: 12, RowWaiterCount: 10}, 1000, historyWindow)
 	require.Empty(t, monitor.FindHeadroomShortage())
 	t.Skip("expected failure: staging may start beside a pool whose sessions have all been busy since the first sample")
 }

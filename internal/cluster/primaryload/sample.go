@@ -21,11 +21,13 @@ const sampleQuery = `
 	  count(*) FILTER (WHERE wait_event IN ('DataFileRead', 'DataFileWrite', 'AioIoCompletion')),
 	  (SELECT pg_stat_get_db_blocks_fetched(oid) FROM pg_database WHERE datname = current_database()),
 	  (SELECT pg_stat_get_db_blocks_fetched(oid) - pg_stat_get_db_blocks_hit(oid) FROM pg_database WHERE datname = current_database()),
-	  (SELECT coalesce(sum(queued_count), 0)::bigint FROM (
-	    SELECT count(*) FILTER (WHERE state = 'active' AND wait_event_type IN ('Lock', 'LWLock') AND wait_event <> 'advisory'
-	      AND query_start > now() - interval '1s') AS queued_count
-	    FROM pg_stat_get_activity(NULL) WHERE backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')
-	    GROUP BY datid, usesysid, application_name HAVING 3 * count(*) FILTER (WHERE state = 'idle') <= count(*)) pools)
+	  (SELECT coalesce(sum(row_count + other_count), 0)::bigint FROM (
+	    SELECT count(*) FILTER (WHERE is_recent AND wait_event IN ('transactionid', 'tuple')) AS row_count,
+	      count(*) FILTER (WHERE is_recent AND (wait_event_type = 'LWLock' AND wait_event NOT IN ('BufferContent', 'LockManager')
+	        OR wait_event IN ('SyncRep', 'relation', 'extend'))) AS other_count
+	    FROM pg_stat_get_activity(NULL), LATERAL (SELECT state = 'active' AND query_start > now() - interval '1s') statement (is_recent)
+	    WHERE backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')
+	    GROUP BY datid, usesysid, application_name HAVING 3 * count(*) FILTER (WHERE state = 'idle') <= count(*)) pools WHERE least(row_count, other_count) > 8)
 	FROM pg_stat_get_activity(NULL) WHERE state = 'active' AND backend_type = 'client backend' AND NOT starts_with(application_name, 'pgland_')`
 
 // Sample is the state of the primary at one time.
@@ -42,9 +44,9 @@ type Sample struct {
 	RowWaiterCount int
 	// QueueLength omits from those the waits for a long transaction.
 	QueueLength int
-	// QueuedSessionCount counts the running statements that wait for a lock or a lightweight lock, in the pools of which at
-	// most a third is idle. A pool has the sessions with one database, login and application_name.
-	// It omits waits that can be a worker's idle state: those for an advisory lock, and those of statements older than a second.
+	// QueuedSessionCount counts the waiting statements of each pool of which at most a third is idle, more than 8 wait for rows, and more
+	// than 8 for a shared resource such as the WAL. The queue of one hot row leaves the primary's capacity unused, and has no such waits.
+	// A pool has the sessions with one database, login and application_name. A statement older than a second can be an idle worker's, and does not count.
 	QueuedSessionCount int
 	// PageWaiterCount counts the running statements that wait for a page to be read or evicted.
 	PageWaiterCount int

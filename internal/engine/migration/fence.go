@@ -104,7 +104,8 @@ func queueStatements(batch *pgx.Batch, transaction schemastep.Transaction, table
 	// Customers write the tables in an unknown order. The opposite one would deadlock in every attempt.
 	rand.Shuffle(len(tables), func(left, right int) { tables[left], tables[right] = tables[right], tables[left] })
 	// PostgreSQL fails a reader at once if it writes a table on which the step has one lock, and waits for a stronger one.
-	canUpgradeLock := len(transaction.ExclusiveTables) > 0 && len(transaction.Statements)+len(transaction.ReferencedTables) > 1
+	canUpgradeLock := len(transaction.ExclusiveTables) > 0 &&
+		(len(transaction.Statements)+len(transaction.ReferencedTables) > 1 || slices.ContainsFunc(transaction.Statements, schemastep.UpgradesOwnLock))
 	for _, table := range tables {
 		isReferenced := slices.Contains(transaction.ReferencedTables, table)
 		if !isReferenced && !canUpgradeLock {

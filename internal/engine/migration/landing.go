@@ -142,11 +142,11 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 func (w *stepWorker) prepareAttempt(ctx context.Context, activity string) error {
 	var exhaustedDuration time.Duration
 	for reported := ""; ; {
-		blocker := w.lander.Load.FindWaitReason(primaryload.Work{BlocksCustomers: true})
+		blocker := w.lander.Load.FindWaitReason(primaryload.Work{BlocksCustomers: true, IsCleanup: w.isCleanup})
 		if blocker == "" {
 			break
 		}
-		if blocker == primaryload.ExhaustedPoolReason && !w.isCleanup {
+		if blocker == primaryload.ExhaustedPoolReason {
 			exhaustedDuration += primaryload.SampleInterval
 		}
 		if exhaustedDuration > w.lander.ContentionTimeout {

@@ -240,10 +240,12 @@ func TestReaderWinsTheDeadlockWithAStep(t *testing.T) {
 	for name, test := range map[string]struct{ stepSQL, readerSQL string }{
 		"lock":                  {`ALTER TABLE plans ADD note text`, `LOCK plans`},
 		"write beside two":      {`BEGIN; ` + triggerSQL + `ALTER TABLE plans ADD note text; COMMIT`, `UPDATE plans SET name = 'basic' WHERE id = 1`},
+		"dropped trigger":       {`DROP TRIGGER keep_row ON plans`, `LOCK plans`},
 		"lock beside a new key": {`ALTER TABLE plans ADD UNIQUE (name)`, `LOCK plans`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.runPsqlOnBoth(strings.Replace(triggerSQL, "skip_equal", "keep_row", 1))
 			request := f.newRequest(f.planStep(test.stepSQL))
 			reader := pgtest.Connect(t, f.primary.AppURL)
 			pgtest.Execute(t, reader, `BEGIN; SELECT FROM plans`)
@@ -330,4 +332,21 @@ func TestImpliedUniqueBuildFailsNoUpsert(t *testing.T) {
 			require.Equal(t, pgerrcode.UniqueViolation, sqlstate.GetCode(err))
 		})
 	}
+}
+
+// The changed function fails the step unless it still has the advisory lock of its table at its verdict.
+func TestStepKeepsItsTableAfterAProofOfItsCode(t *testing.T) {
+	f := newFixture(t)
+	f.runPsqlOnBoth(`CREATE FUNCTION is_valid(id int) RETURNS boolean IMMUTABLE LANGUAGE sql RETURN id IS NOT NULL`)
+	request := f.newRequest(f.planStep(`ALTER TABLE plans ADD CHECK (is_valid(id))`))
+	f.primary.Exec(t, `SET event_triggers = off;
+		UPDATE pg_proc SET prosrc = replace(prosrc, 'BEGIN', 'BEGIN ASSERT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND classid = 1885826173);')
+		WHERE oid = 'pgland.insert_schema_verdict'::regproc`)
+	request.ReportProgress = func(_ context.Context, _ string, failed *model.Attempt) error {
+		if failed != nil && strings.Contains(failed.Detail, "assertion") {
+			return errors.New(failed.Detail)
+		}
+		return nil
+	}
+	require.NoError(t, f.lander.Land(t.Context(), request))
 }

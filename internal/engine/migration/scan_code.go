@@ -128,7 +128,7 @@ func proveCode(ctx context.Context, current *session, texts ...string) (proof co
 func protectScanCode(ctx context.Context, current *session, build schemastep.Build) (problem string, release func(), err error) {
 	var registered []string
 	release = func() {
-		if registered != nil && current.execute(ctx, `SELECT pg_catalog.pg_advisory_unlock_all()`) != nil {
+		if registered != nil && current.execute(ctx, `SELECT pgland.release_scan_names()`) != nil {
 			current.Close()
 		}
 	}

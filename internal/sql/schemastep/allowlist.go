@@ -126,3 +126,9 @@ func (s Statement) CanEvaluateCall() bool {
 		})
 	})
 }
+
+// UpgradesOwnLock reports whether sql locks its table in ACCESS SHARE mode to find an object, before it requests the exclusive lock.
+func UpgradesOwnLock(sql string) bool {
+	tree, _ := parseStatement(sql) // After an error, the type is undefined.
+	return tree.GetDropStmt().GetRemoveType() == pg.ObjectType_OBJECT_TRIGGER
+}

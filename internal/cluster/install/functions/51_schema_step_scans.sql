@@ -63,3 +63,15 @@ BEGIN
     PERFORM pg_terminate_backend(scan_pid);
   END LOOP;
 END $$;
+
+-- Undoes each call of register_scan_names. The session keeps the advisory locks of its step's tables.
+CREATE OR REPLACE FUNCTION pgland.release_scan_names() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  has_released boolean := true;
+BEGIN
+  -- A session can hold one lock several times.
+  WHILE has_released LOOP
+    SELECT bool_or(pg_advisory_unlock_shared(1885826152, objid::integer)) INTO has_released FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND classid = 1885826152 AND objsubid = 2 AND mode = 'ShareLock';
+  END LOOP;
+END $$;
