@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/model"
 )
@@ -20,23 +19,10 @@ func (r *Rule) markRebuiltTables(baseline Baseline, result model.Result) {
 		if rehearsed == nil || !rehearsed.HasDeletes || rehearsed.HasReplacedRows || counts.Inserted == 0 {
 			continue
 		}
-		root := r.catalog.GetTable(rehearsed.OID)
-		if r.mayInsert(root) && !r.hasRepeatableKey(root) {
+		if r.mayInsert(r.catalog.GetTable(rehearsed.OID)) {
 			rehearsed.RebuiltRowCount = counts.Deleted
 		}
 	}
-}
-
-// hasRepeatableKey reports whether root has a unique key whose inserted values are not generated, and that is never NULL.
-func (r *Rule) hasRepeatableKey(root *catalog.Table) bool {
-	repeatableNames := r.Analysis.Inserts[root.QualifiedName].RepeatableColumns
-	return slices.ContainsFunc(root.UniqueKeys, func(names []string) bool {
-		isRepeatable := !r.Analysis.GeneratesValues || !r.Analysis.HasHiddenWrites && sliceset.ContainsAll(repeatableNames, names)
-		return isRepeatable && matchesAll(names, func(name string) bool {
-			definition := root.Columns[root.FindColumn(name)]
-			return definition.IsNotNull && getValueKind(definition) != kindTimestamp && getValueKind(definition) != kindTimestampWithZone
-		})
-	})
 }
 
 // countUnrehearsedDelete takes the first write of a row.
@@ -97,7 +83,7 @@ func (r *Recorder) CheckRebuiltTables(result model.Result) error {
 	name := tables[0].root.QualifiedName
 	return &model.Refusal{
 		Reason: model.ReasonOverwrite, Table: name,
-		Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and without a unique key its inserts may restore a row that someone has deleted since",
+		Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and its inserts, which repeat none of their unique keys, may restore a row that someone has deleted since",
 			tables[0].deletedCount, tables[0].rehearsed.RebuiltRowCount, name),
 		Hint: fmt.Sprintf("Submit it again to review the current rows. To land it regardless, add `%s`.", FormatDirective(name, "")),
 	}
