@@ -35,5 +35,14 @@ the feed's history inside the fence. A part of a series cannot tell the deletes 
 
 **Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. Reading 9,900 rows again added about 20 ms to an execution, on a machine with a load average of 150. From 1,000 rows on, the feed is therefore asked first. The evidence format is 7.
 
+The corpus was rehearsed, got 5,000 transactions of each schema's traffic, and was then executed under the rule alone, without a change feed. That is one run of each version.
+The last change, which requires the rehearsed deletes also beside a unique key, followed that run.
+
+| | Before | After |
+| --- | --- | --- |
+| Proposals that pass, of 302 | 293 | 293, the same ones |
+| Total size of the baselines | 98 MB | 128 MB |
+| Generated reinsertion cases with a lost write, of 100 | 29 | 0, of other seeds |
+
 **Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `sources_of_inserts`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
 `TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, `TestUnlistedInsertLandsUnlessARowWasRemoved`, and the reinsertion cases of `overwritetest`.
