@@ -282,18 +282,12 @@ func (r *caseRun) compareLanded(ctx context.Context, expected *expectation) erro
 			expected.outcomes[outcome] = expected.outcomes[outcome] || canBeLate
 		}
 	}
-	if delayed, isDelayed := r.delayEntryFunction(); isDelayed {
-		spanning, err := r.reference.buildExpectation(ctx, delayed, 1)
-		if err != nil {
-			return err
-		}
-		for outcome := range spanning.outcomes {
-			if _, isExpected := expected.outcomes[outcome]; !isExpected {
-				expected.outcomes[outcome] = false
-			}
-		}
+	isSpanning, err := r.addSpanningOutcomes(ctx, expected)
+	if err != nil {
+		return err
 	}
-	err := r.waitForCleanup(ctx)
+	spanningCount := 0
+	err = r.waitForCleanup(ctx)
 	for range writeKinds {
 		err = errors.Join(err, r.addWrite(ctx, true))
 	}
@@ -311,7 +305,14 @@ func (r *caseRun) compareLanded(ctx context.Context, expected *expectation) erro
 			alternatives := slices.DeleteFunc(slices.Sorted(maps.Keys(expected.outcomes)), func(other string) bool { return !strings.HasPrefix(other, fmt.Sprintf("kind %d,", made.kind)) })
 			return fmt.Errorf("write %+v has the outcome\n%s\nexpected one of\n%s", made, outcome, strings.Join(alternatives, "\n"))
 		}
+		if isSpanning[outcome] {
+			spanningCount++
+		}
 		delete(rowsByID, made.id)
+	}
+	// The customer has one session, so only one write can span each submission's commit.
+	if spanningCount > r.changingSubmissionCount {
+		return fmt.Errorf("%d writes ran the old function on the new table, expected at most %d", spanningCount, r.changingSubmissionCount)
 	}
 	if rowsByID[0] != expected.otherRows {
 		return fmt.Errorf("the rows without an ID are %q, expected %q", rowsByID[0], expected.otherRows)
@@ -322,4 +323,24 @@ func (r *caseRun) compareLanded(ctx context.Context, expected *expectation) erro
 		}
 	}
 	return nil
+}
+
+// addSpanningOutcomes extends expected by the outcomes that only a call across the commit of delayEntryFunction's block has, and returns them.
+func (r *caseRun) addSpanningOutcomes(ctx context.Context, expected *expectation) (map[string]bool, error) {
+	isSpanning := map[string]bool{}
+	delayed, isDelayed := r.delayEntryFunction()
+	if !isDelayed {
+		return isSpanning, nil
+	}
+	spanning, err := r.reference.buildExpectation(ctx, delayed, 1)
+	if err != nil {
+		return nil, err
+	}
+	for outcome := range spanning.outcomes {
+		if _, isExpected := expected.outcomes[outcome]; !isExpected {
+			expected.outcomes[outcome] = false
+			isSpanning[outcome] = true
+		}
+	}
+	return isSpanning, nil
 }

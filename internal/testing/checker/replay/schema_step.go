@@ -47,5 +47,11 @@ func (d *Database) ApplySchemaStep(ctx context.Context, landing Landing) error {
 	if err != nil {
 		return err
 	}
+	// loadTables omits the copies of open shadow jobs, whose changes ResolveSwaps would then ignore.
+	for _, pairs := range d.copies {
+		for _, pair := range pairs {
+			d.tables[pair.copy.Name] = pair.copy
+		}
+	}
 	return d.advanceSequences(ctx)
 }

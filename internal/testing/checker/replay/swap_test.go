@@ -56,3 +56,34 @@ func TestCheckSwap(t *testing.T) {
 		require.Contains(t, fmt.Sprint(outcome.SwappedCounts), swap.expectedCounts)
 	}
 }
+
+func TestCopyIsFollowedAcrossASchemaStep(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), pgtest.NewCluster(t, 0)
+	cluster.Primary.Exec(t, `
+		CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 10), (2, 10);
+		CREATE SCHEMA pgland_shadow; CREATE TABLE pgland_shadow.relations (job_id int, kind text, live_oid oid); CREATE TABLE pgland_shadow.jobs (id int, transaction_id int)`)
+	list, err := nodes.Split(cluster.URL)
+	require.NoError(t, err)
+	recorder, err := commitlog.StartRecorder(ctx, list, t.TempDir())
+	require.NoError(t, err)
+	defer recorder.Stop()
+	oid := pgtest.QueryValue[uint32](t, cluster.Primary.Connect(t), `SELECT 'items'::regclass::oid`)
+	copyName := fmt.Sprintf("pgland_shadow.copy_1_%d", oid)
+	cluster.Primary.Exec(t, fmt.Sprintf(`INSERT INTO pgland_shadow.relations VALUES (1, 'table', %d); CREATE TABLE %s (LIKE items); INSERT INTO %[2]s VALUES (1, 11)`, oid, copyName))
+	cluster.Primary.Exec(t, `INSERT INTO `+copyName+` VALUES (2, 11); INSERT INTO pgland_shadow.jobs VALUES (1, 1)`)
+	database, transactions := finishRecording(t, recorder)
+	require.Len(t, transactions, 2)
+
+	changes, err := database.ResolveSwaps(ctx, transactions[0].Changes)
+	require.NoError(t, err)
+	require.NoError(t, database.Apply(ctx, changes))
+	landing := Landing{Source: "CREATE TABLE notes (id int PRIMARY KEY)", Role: "postgres", ExecutedAt: "2020-01-02 12:00Z"}
+	require.NoError(t, database.ApplySchemaStep(ctx, landing))
+	landing.Source = "UPDATE items SET amount = amount + 1"
+	landing.Changes, err = database.ResolveSwaps(ctx, transactions[1].Changes)
+	require.NoError(t, err)
+	outcome, err := database.CheckLanding(ctx, landing)
+	require.NoError(t, err)
+	require.Empty(t, outcome.Mismatch)
+}
