@@ -105,7 +105,7 @@ Ten trials in a row drained in these times, in ms. The limit of 40 ms was chosen
 
 A first version took the majority of three trials within 45 ms, every 10 s. It would have passed 56,600 after a few tries, so slow trials now count against later fast ones.
 A first version of the exhausted pool counted advisory locks and long waits, so 17 idle workers would have refused every landing.
-An independent model tester then showed that 32 clients on one hot row refused migrations and large changes of any table, and kept a cancelled step's index from being removed.
+An independent model tester then showed that 32 clients on one hot row refused migrations and large changes of any table, and kept a cancelled step's index from being removed. It also stopped the rewrite after a swap.
 The rule now needs waits both for rows and for shared resources, which the traces of runs 37 to 47 have, and a cleanup ignores it. **No run below has that narrower rule.**
 
 ## The time of a swap

@@ -31,7 +31,7 @@ func TestBulkWorkSlowsDownWhileEveryBranchHostLags(t *testing.T) {
 	}
 	pacer := &Pacer{monitor: NewMonitor(pool, testLimits)}
 	findSlowCause := func() string {
-		current, err := pacer.takeProbe(t.Context(), time.Hour)
+		current, err := pacer.takeProbe(t.Context(), time.Hour, false)
 		require.NoError(t, err)
 		limits := PaceLimits{MaxConcurrency: 1, MaxCommitDelay: time.Hour}
 		return newPaceControl(limits, baseline{}, 0, current.TakenAt).addProbe(current).SlowCause

@@ -79,10 +79,10 @@ func (h *History) isCurrent() bool {
 	return time.Since(h.getLastSample().TakenAt) < 2*nonLeaderInterval
 }
 
-// hasCurrentLag is true during a lag or while a pool is exhausted, unless the samples have stopped.
-func (m *Monitor) hasCurrentLag() bool {
+// hasCurrentLag is true during a lag or, except for a cleanup, while a pool is exhausted, unless the samples have stopped.
+func (m *Monitor) hasCurrentLag(isCleanup bool) bool {
 	history := m.getHistory()
-	return (history.hasCustomerLag() || history.hasExhaustedPool(m.limits)) && history.isCurrent()
+	return (history.hasCustomerLag() || !isCleanup && history.hasExhaustedPool(m.limits)) && history.isCurrent()
 }
 
 // AreCustomersDelayed reports whether work that no [Pacer] spaces must wait. It does so for one sample with a long queue
@@ -91,5 +91,5 @@ func (m *Monitor) AreCustomersDelayed() bool {
 	history := m.getHistory()
 	queue := history.backlog
 	hasLongQueue := !queue.uninterruptedSince.IsZero() && queue.before.rate >= minProtectedRate && queue.queuedAt.Sub(queue.startedAt) < maxBacklogWait
-	return (hasLongQueue && history.isCurrent()) || m.hasCurrentLag()
+	return (hasLongQueue && history.isCurrent()) || m.hasCurrentLag(false)
 }

@@ -27,7 +27,8 @@ func TestExhaustedPoolNeverBecomesTheBaseline(t *testing.T) {
 		assert.Equal(t, ExhaustedPoolReason, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits), name)
 		assert.Empty(t, monitor.history.FindWaitReason(Work{}, testLimits), name)
 		assert.Empty(t, monitor.history.FindWaitReason(Work{BlocksCustomers: true, IsCleanup: true}, testLimits), name)
-		assert.True(t, monitor.hasCurrentLag(), name)
+		assert.True(t, monitor.hasCurrentLag(false), name)
+		assert.False(t, monitor.hasCurrentLag(true), name)
 		assert.True(t, monitor.AreCustomersDelayed(), name)
 
 		monitor.history.addSamples(usualTestSample, usualTestRate, 2*exhaustionWindow)

@@ -44,6 +44,8 @@ type PaceLimits struct {
 	MaxCommitDelay time.Duration
 	// MaxWALMegabytesPerSecond is the primary's WAL rate above which the work slows down.
 	MaxWALMegabytesPerSecond float64
+	// IsCleanup is true for work that follows a verdict. An exhausted pool, which can last, does not stop it.
+	IsCleanup bool
 }
 
 // probe is a sample, whose TransactionCount leaves out the bulk work, with the time of one synchronous commit.

@@ -98,7 +98,7 @@ func (p *Pacer) run(ctx context.Context, limits PaceLimits) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		current, err := p.takeProbe(ctx, control.getLatencyLimit())
+		current, err := p.takeProbe(ctx, control.getLatencyLimit(), limits.IsCleanup)
 		if err == nil {
 			p.pace.Store(new(control.addProbe(current)))
 		} else {
@@ -111,7 +111,7 @@ func (p *Pacer) run(ctx context.Context, limits PaceLimits) {
 	}
 }
 
-func (p *Pacer) takeProbe(ctx context.Context, latencyLimit time.Duration) (probe, error) {
+func (p *Pacer) takeProbe(ctx context.Context, latencyLimit time.Duration, isCleanup bool) (probe, error) {
 	latency, err := p.timeCommit(ctx, latencyLimit)
 	if err != nil {
 		return probe{}, err
@@ -121,7 +121,7 @@ func (p *Pacer) takeProbe(ctx context.Context, latencyLimit time.Duration) (prob
 		return probe{}, err
 	}
 	sample.TransactionCount -= p.ownCommitCount.Load()
-	current := probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil, hasCustomerLag: p.monitor.hasCurrentLag()}
+	current := probe{Sample: sample, commitLatency: latency, isRecovering: p.monitor.getHistory().recovery != nil, hasCustomerLag: p.monitor.hasCurrentLag(isCleanup)}
 	current.areBranchHostsLagging, err = areBranchHostsLagging(ctx, p.monitor.pool)
 	if err != nil {
 		return probe{}, err

@@ -350,3 +350,14 @@ func TestStepKeepsItsTableAfterAProofOfItsCode(t *testing.T) {
 	}
 	require.NoError(t, f.lander.Land(t.Context(), request))
 }
+
+// The table's name is also that of its row type, which has no code.
+func TestPlainValidationDoesNotWaitForAnUnrelatedFunction(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRequest(f.planStep(`ALTER TABLE plans ADD CHECK (id IS NOT NULL)`))
+	customer := pgtest.Connect(t, f.primary.AppURL)
+	pgtest.Execute(t, customer, `BEGIN; CREATE FUNCTION pg_temp.get_one() RETURNS int LANGUAGE sql RETURN 1`)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, f.lander.Land(ctx, request))
+}

@@ -38,7 +38,9 @@ const listReachableCodeSQL = `
 	  UNION ALL SELECT pg_get_expr(conbin, conrelid), NULL, false FROM pg_constraint JOIN relations r ON r.oid = conrelid
 	  UNION ALL SELECT concat_ws(' ', pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid)), NULL, false FROM pg_index JOIN relations r ON r.oid = indrelid
 	  UNION ALL SELECT pg_get_expr(stxexprs, stxrelid), NULL, false FROM pg_statistic_ext JOIN relations r ON r.oid = stxrelid
-	  UNION ALL SELECT NULL, NULL, true FROM pg_type WHERE typname = ANY ($1::name[]) AND oid >= 16384
+	  UNION ALL SELECT NULL, NULL, true FROM pg_type named WHERE typname = ANY ($1::name[]) AND oid >= 16384
+	    -- A table's name is that of its row type, which has code only through its columns' types.
+	    AND (typrelid = 0 OR EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = named.typrelid AND t.oid >= 16384 AND t.typtype <> 'e'))
 	  UNION ALL SELECT pg_get_expr(conbin, 0), NULL, false FROM pg_constraint WHERE contypid >= 16384 AND $3)
 	SELECT DISTINCT coalesce(text, ''), coalesce(problem, ''), is_application_object FROM code`
 

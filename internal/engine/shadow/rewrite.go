@@ -180,7 +180,7 @@ type rewriteResult struct {
 }
 
 func (p *rewritePass) run(ctx context.Context) (isDone bool, err error) {
-	limiter := p.stager.startPacer(ctx, 1)
+	limiter := p.stager.startPacer(ctx, 1, true)
 	defer limiter.Stop()
 	space := p.stager.Load.WatchSpace(ctx, primaryload.SpaceRequest{TableOIDs: []uint32{p.TableOID}, MinFreeBytes: p.stager.Config.getMinFreeBytes()}, p.stager.Logger)
 	defer space.Stop()

@@ -40,7 +40,7 @@ func (s *Stager) shrinkTables(ctx context.Context, control *pgx.Conn, jobID int6
 			return true, nil
 		}
 		if limiter == nil {
-			limiter = s.startPacer(ctx, 1)
+			limiter = s.startPacer(ctx, 1, true)
 			defer limiter.Stop()
 		}
 		hasDeleted, err := shrinkTable(ctx, control, limiter, *tableName)

@@ -29,15 +29,16 @@ type throttle struct {
 	mayWork atomic.Bool
 }
 
-func (s *Stager) startPacer(ctx context.Context, sessionCount int) *primaryload.Pacer {
+func (s *Stager) startPacer(ctx context.Context, sessionCount int, isCleanup bool) *primaryload.Pacer {
 	return s.Load.StartPacer(ctx, primaryload.PaceLimits{
 		MaxConcurrency: sessionCount, MaxCommitDelay: s.Config.MaxCommitDelay.Duration(), MaxWALMegabytesPerSecond: s.Config.MaxWALMegabytesPerSecond,
+		IsCleanup: isCleanup,
 	})
 }
 
 func (j *job) startThrottle(ctx context.Context) *throttle {
 	ctx, cancel := context.WithCancel(ctx)
-	t := &throttle{job: j, cancel: cancel, pacer: j.stager.startPacer(ctx, j.stager.Config.WorkerCount)}
+	t := &throttle{job: j, cancel: cancel, pacer: j.stager.startPacer(ctx, j.stager.Config.WorkerCount, false)}
 	t.task.Go(func() { t.run(ctx) })
 	return t
 }
