@@ -13,6 +13,6 @@ that it has waited. A step does so between two attempts. From a proposal's third
 
 **Cost.** A proposal that has failed three times is refused after 2 minutes behind others, even if its next attempt would have landed. A landing that releases its sessions plans again. A step can wait behind a long series. None was timed, and the soak was not repeated.
 
-**Not covered.** A job that has begun staging needs its sessions for repairs, and an index build waits inside PostgreSQL.
+**Not covered.** A job that has begun staging needs its sessions for repairs, and a step with an index or a constraint would leave that enforced while it waits.
 
 **Tests.** `waiting_proposals_test.go` in test.

@@ -52,7 +52,7 @@ type Request struct {
 	Contention store.Contention
 	// SaveContention can be nil. It follows each failed attempt.
 	SaveContention func(context.Context, store.Contention)
-	// YieldSession can be nil. It precedes each retry, and can call closeSession and wait while others use that connection.
+	// YieldSession can be nil. It precedes each retry of a step without builds, and can call closeSession and wait while others use that connection.
 	YieldSession func(ctx context.Context, closeSession func()) error
 }
 
@@ -129,7 +129,8 @@ func (w *stepWorker) repeat(ctx context.Context, activity string, attempt func(c
 		if err == nil {
 			err = clock.Sleep(ctx, delay/2+rand.N(delay))
 		}
-		if err == nil && w.YieldSession != nil && !w.isCleanup {
+		// An unfinished build constrains customers' writes, and needs its table to itself.
+		if err == nil && w.YieldSession != nil && len(w.Step.Builds) == 0 {
 			err = w.YieldSession(ctx, w.closeSession)
 		}
 		if err != nil {
