@@ -74,8 +74,18 @@ func TestIdleLeaderDropsItsSlotOnAStandby(t *testing.T) {
 	h.waitForSQL(isFeedIdleSQL)
 	standby := pgtest.Connect(t, h.Nodes[1].GetURL())
 	h.waitUntil("the standby has a slot of the feed", func() bool {
-		// Without hot_standby_feedback, the pruning of a catalog cancels the slot's creation.
-		_, err := standby.Exec(h.ctx, `SELECT pg_create_logical_replication_slot('pgland_feed_earlier', 'pgoutput')`)
+		// The creation waits for a record of the running transactions, which an idle primary writes only every
+		// 15 s. Without hot_standby_feedback, the pruning of a catalog cancels it meanwhile.
+		created := make(chan error, 1)
+		go func() {
+			_, err := standby.Exec(h.ctx, `SELECT pg_create_logical_replication_slot('pgland_feed_earlier', 'pgoutput')`)
+			created <- err
+		}()
+		h.waitUntil("the slot's creation has ended", func() bool {
+			h.execute(`SELECT pg_log_standby_snapshot()`)
+			return len(created) > 0
+		})
+		err := <-created
 		require.Contains(t, []string{"", pgerrcode.SerializationFailure, pgerrcode.ObjectNotInPrerequisiteState}, sqlstate.GetCode(err), err)
 		return err == nil
 	})
