@@ -32,7 +32,8 @@ type migrationEvidence struct {
 	Changes map[int]rehearsedChange `json:"migration_changes,omitempty"`
 	// Sequences has, by the part's number, the new sequences that a data change uses, with their positions before it.
 	Sequences map[int]execution.SequencePositions `json:"migration_sequences,omitempty"`
-	// SeedingParts has the number of each data change that draws at most maxSeededValueCount values from one of those.
+	// SeedingParts has the number of each data change that draws at most maxSeededValueCount values from one of those,
+	// if the file or a foreign key can refer to them.
 	SeedingParts []int `json:"migration_seeding_parts,omitempty"`
 }
 
@@ -190,7 +191,7 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 	isCommitted := false
 	rehearsed, err := rehearsal.RunWithCatalog(ctx, session, tables, file, rehearsal.Hooks{
 		ValidateEffect: r.Effects.ValidateEffect, IsolatedSequences: sequences,
-		Inspectors: []func(*rehearsal.Rehearsal) error{func(*rehearsal.Rehearsal) error { return r.recordUsedSequences(ctx, session, sequences) }},
+		Inspectors: []func(*rehearsal.Rehearsal) error{func(*rehearsal.Rehearsal) error { return r.recordUsedSequences(ctx, session, file, sequences) }},
 		Replay: func(rehearsed *rehearsal.Rehearsal, replay *rehearsal.Replay) error {
 			isCommitted = len(laterSections) > 0 && rehearsed.FailedCheck == nil
 			if !isCommitted {
@@ -218,12 +219,16 @@ func (r *migrationRehearsal) rehearseChange(ctx context.Context, source string, 
 }
 
 // countDrawnValuesSQL returns the number of values by which the sequence $1 has moved from the position $2, which can be NULL, to $3.
+// Its second column is true if a foreign key references the sequence's table, or if the sequence has no table.
 const countDrawnValuesSQL = `
-	SELECT (($3::pg_catalog.numeric - coalesce($2::pg_catalog.numeric, seqstart::pg_catalog.numeric - seqincrement)) / seqincrement)::bigint
+	SELECT (($3::pg_catalog.numeric - coalesce($2::pg_catalog.numeric, seqstart::pg_catalog.numeric - seqincrement)) / seqincrement)::bigint, NOT EXISTS (
+	  SELECT FROM pg_catalog.pg_depend
+	  WHERE classid = 'pg_catalog.pg_class'::pg_catalog.regclass AND objid = seqrelid AND refclassid = classid
+	    AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE confrelid = refobjid))
 	FROM pg_catalog.pg_sequence WHERE seqrelid = $1::pg_catalog.text::pg_catalog.regclass`
 
 // recordUsedSequences follows the first execution of the next part. initial has the positions that preceded it.
-func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *execution.Session, initial execution.SequencePositions) error {
+func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *execution.Session, change *proposal.File, initial execution.SequencePositions) error {
 	current, err := r.schema.ReadNewSequences(ctx, session.GetConnection())
 	used := maps.Clone(initial)
 	maps.DeleteFunc(used, func(name string, position *int64) bool {
@@ -234,8 +239,9 @@ func (r *migrationRehearsal) recordUsedSequences(ctx context.Context, session *e
 	}
 	for name := range used {
 		var valueCount int64
-		err = session.GetConnection().QueryRow(ctx, countDrawnValuesSQL, name, used[name], current[name]).Scan(&valueCount)
-		if err != nil || valueCount <= maxSeededValueCount {
+		var isReferenced bool
+		err = session.GetConnection().QueryRow(ctx, countDrawnValuesSQL, name, used[name], current[name]).Scan(&valueCount, &isReferenced)
+		if err != nil || valueCount <= maxSeededValueCount && (isReferenced || canNameDrawnValue(r.request.Job.Source, change, *current[name])) {
 			r.evidence.SeedingParts = append(r.evidence.SeedingParts, len(r.parts)+1)
 			break
 		}
