@@ -107,3 +107,21 @@ resuming it.
 - **Two busy cores cannot meet a 25 ms fence.** A one-row `UPDATE` missed it 34 times in a row. The
   process tests use 250 ms, which only a test build accepts.
 - One run was void because I replaced the binary while it ran.
+
+## Runs with migrations, series and a subscriber
+
+These ran on 32 idle cores at e67b4ec5, with [the checker's fix](bugs/checker-forgot-copies.md). Without it, four of five short runs reported false violations.
+
+| Seed | Patroni | Kinds of fault | Result |
+| --- | --- | --- | --- |
+| 9111, 9112 | No | 42 each, all 84 together | No violation, at about 1,800 of 2,000 writes/s |
+| 9113 | Yes | 42 | No violation |
+| 9114 | Yes | The other 42 | Not validated: a timeout of 760 s ended it after 28 faults. `stop_at_shadow_during_cleanup` and `kill_at_shadow_after_setup` each took 3 minutes, for an unknown cause. |
+
+An independent model tester's history check ran three times at 40,000 row writes/s, each after a control without pgland. P1 to P4 held, and P5 failed each time. The cells are p99.9 in ms.
+
+| Steal time | Control | Small proposals | Large proposals |
+| --- | --- | --- | --- |
+| 12% | 27 | 4,961 | 19,741 |
+| 0.09% | 14 | 57 | 94 |
+| 0.65% | 16 | 303 | 523 |

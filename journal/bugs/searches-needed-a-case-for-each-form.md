@@ -46,3 +46,6 @@ The last change, which requires the rehearsed deletes also beside a unique key, 
 
 **Tests.** `TestCases` in internal/engine/overwrite (`searches_without_an_equality`, `searches_of_large_table`, `sources_of_inserts`, `rebuilt_rows`, `keys_of_one_partition`), `TestStagedInsertAfterAnInexactSearch`,
 `TestStagedRebuildWithoutAUniqueKeyRestoresNoRow`, `TestUnlistedInsertLandsUnlessARowWasRemoved`, and the reinsertion cases of `overwritetest`.
+
+One case of `searches_of_large_table` passed only now and then. The tests' session kept earlier cases' counts of read rows, which let the rehearsal list a whole table. The fixture now flushes them.
+That insert of a sum for a new user is then always refused, because this fixture has no change feed to show that nothing was removed.

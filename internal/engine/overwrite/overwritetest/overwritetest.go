@@ -96,6 +96,9 @@ func (f *Fixture) Rehearse(source string) *rehearsal.Rehearsal {
 	f.t.Helper()
 	file, err := proposal.Parse([]byte(source))
 	require.NoError(f.t, err, source)
+	// As on a branch, the counters of read rows must have nothing pending from earlier transactions.
+	_, err = f.Session.GetConnection().Exec(f.t.Context(), `SELECT pg_catalog.pg_stat_force_next_flush()`)
+	require.NoError(f.t, err)
 	rehearsed, err := rehearsal.Run(f.t.Context(), f.Session, file, nil)
 	require.NoError(f.t, err, source)
 	stored, err := json.Marshal(rehearsed.Evidence)
