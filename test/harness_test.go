@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -237,6 +238,17 @@ func (h *harness) waitForSQL(sql string, arguments ...any) {
 func (h *harness) waitForFailpoint() {
 	h.t.Helper()
 	h.waitUntil("the server reaches its failpoint", h.isAtFailpoint)
+}
+
+// requestLandingUntilFailpoint does not need the response, which the failpoint of the requested landing can precede.
+func (h *harness) requestLandingUntilFailpoint(id string) {
+	h.t.Helper()
+	ctx, cancel := context.WithCancel(h.ctx)
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer cancel()
+	request.Go(func() { _, _ = h.api.RequestLanding(ctx, id) }) // Without the request, the server reaches no failpoint.
+	h.waitForFailpoint()
 }
 
 func (h *harness) isAtFailpoint() bool {

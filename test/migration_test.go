@@ -135,9 +135,7 @@ func TestStoppedMigrationKeepsItsLandedPartsAndRemovesTheRest(t *testing.T) {
 	rehearsed := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD tier text;\nUPDATE wallets SET tier = 'a';\nALTER TABLE wallets ALTER tier SET NOT NULL;")
 	require.Contains(t, rehearsed.Rehearsal.Result.Notes[0].Message, "Set its default before the change")
 	h.restartServer("landing_after_commit=kill")
-	_, err := h.api.RequestLanding(h.ctx, rehearsed.ID)
-	require.NoError(t, err)
-	h.waitForFailpoint()
+	h.requestLandingUntilFailpoint(rehearsed.ID)
 	h.execute("INSERT INTO wallets (id) VALUES (0)")
 	h.startServer(h.Servers[0])
 	refused := h.landWithReason(rehearsed.ID, model.ReasonSQLError)
@@ -156,7 +154,7 @@ func TestStoppedMigrationKeepsItsLandedPartsAndRemovesTheRest(t *testing.T) {
 	// The primary's rows would get another now() than the rehearsal's, so the file is refused before its first step.
 	const timeSource = "-- pgland:migration\nALTER TABLE wallets ADD opened_at timestamptz DEFAULT now();\nUPDATE wallets SET opened_at = '2020-01-01' WHERE id = 1;\n"
 	const directive = "-- pgland:overwrite public.wallets.opened_at"
-	refused, err = h.api.Rehearse(h.ctx, client.Submission{Source: timeSource}, nil)
+	refused, err := h.api.Rehearse(h.ctx, client.Submission{Source: timeSource}, nil)
 	require.NoError(t, err)
 	require.Equal(t, model.ReasonOverwrite, refused.Reason)
 	require.Contains(t, refused.Verdict.Refusal.Hint, directive)
@@ -199,17 +197,13 @@ UPDATE wallets SET rank_id = 2, tier = 'gold' WHERE id <= 100 AND rank_id = 1 AN
 	// A value that a customer has chosen is protected even if it equals the default, and each change has its own drift limit.
 	id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD level text DEFAULT 'low';\nUPDATE wallets SET level = 'high' WHERE id <= 100;").ID
 	h.restartServer("schema_step_after_commit=kill")
-	_, err := h.api.RequestLanding(h.ctx, id)
-	require.NoError(t, err)
-	h.waitForFailpoint()
+	h.requestLandingUntilFailpoint(id)
 	h.execute("INSERT INTO wallets (id, level) VALUES (-1, 'low')")
 	h.startServer(h.Servers[0])
 	h.landWithReason(id, model.ReasonOverwrite)
 	id = h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD grade text DEFAULT 'low';\nUPDATE wallets SET grade = 'high' WHERE id <= 100;").ID
 	h.restartServer("schema_step_after_commit=kill")
-	_, err = h.api.RequestLanding(h.ctx, id)
-	require.NoError(t, err)
-	h.waitForFailpoint()
+	h.requestLandingUntilFailpoint(id)
 	h.execute("INSERT INTO wallets (id, grade) VALUES (-2, 'chosen')")
 	h.startServer(h.Servers[0])
 	h.landWithReason(id, model.ReasonOverwrite)
@@ -319,9 +313,7 @@ ALTER TABLE wallets ADD role_id int;
 INSERT INTO roles (name) VALUES ('member'), ('admin');
 UPDATE wallets SET role_id = 1;`).ID
 	h.restartServer("landing_before_fence=kill")
-	_, err := h.api.RequestLanding(h.ctx, id)
-	require.NoError(t, err)
-	h.waitForFailpoint()
+	h.requestLandingUntilFailpoint(id)
 	h.startServer(h.Servers[0])
 	h.landWithReason(id, "")
 	require.EqualValues(t, 2, h.queryInteger("SELECT max(id) FROM roles"))

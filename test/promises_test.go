@@ -175,9 +175,7 @@ func TestServerKilledBetweenCommitAndEffectRelease(t *testing.T) {
 	h.startChecker(singleProbe)
 	id := h.rehearse(creditSource)
 	h.restartServer("landing_after_commit=kill")
-	_, err := h.api.RequestLanding(h.ctx, id)
-	require.NoError(t, err)
-	h.waitForFailpoint()
+	h.requestLandingUntilFailpoint(id)
 	require.EqualValues(t, 105, h.queryInteger("SELECT balance FROM accounts WHERE id = 1"))
 	require.Empty(t, h.listDeliveries())
 
