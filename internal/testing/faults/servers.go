@@ -105,8 +105,7 @@ func newFailpointFault(name, signal string) func(context.Context, *suite) error 
 			return !isRunning || main.IsPaused()
 		})
 		if err != nil {
-			// The run has failed, but continues so that the promises are still checked.
-			s.problems = append(s.problems, fmt.Sprintf("%s did not reach the failpoint %s within %s: landings made no progress, or pgland was built without -tags failpoints",
+			s.recordStall(ctx, fmt.Sprintf("%s did not reach the failpoint %s within %s: landings made no progress, or pgland was built without -tags failpoints",
 				target.Name, setting, failpointTimeout))
 			return target.Kill(ctx)
 		}

@@ -33,12 +33,11 @@ func (s *suite) waitForInjection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, failpointTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, failpointTimeout)
 	defer cancel()
-	err = waitForSwap(ctx, primary.GetURL(), s.random.IntN(2) == 0)
+	err = waitForSwap(waitContext, primary.GetURL(), s.random.IntN(2) == 0)
 	if err != nil {
-		// The run has failed, but continues so that the promises are still checked.
-		s.problems = append(s.problems, fmt.Sprintf("%s saw no swap within %s: %v", s.current.Kind, failpointTimeout, err))
+		s.recordStall(ctx, fmt.Sprintf("%s saw no swap within %s: %v", s.current.Kind, failpointTimeout, err))
 	}
 	return nil
 }
