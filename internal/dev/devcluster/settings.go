@@ -35,6 +35,8 @@ func (c *Cluster) getNodeSettings() postgres.Settings {
 		"max_slot_wal_keep_size": "8GB",
 		// Zero-filling a new segment stalls every commit for about 140 ms.
 		"wal_init_zero": "off",
+		// A segment switch would fill smaller buffers, and a landing would keep its locks until the segment is flushed.
+		"wal_buffers": "64MB",
 		// The default of 5 s would be added to every failover.
 		"wal_retrieve_retry_interval": "200ms",
 		"log_line_prefix":             "%m [%p] %a ",
