@@ -8,7 +8,7 @@
 
 A tester stalled the member until its sender had timed out. It still reported that it streamed, so the clone counted in full. Now a shared name counts only for the member's reported position, until the member has received WAL from after the last surplus sender.
 
-A server that never saw both senders still counted the clone, also beside a stalled member that had lost its sender. Remembering shared names was therefore replaced by the opposite rule: no sender counts in full until it is identified. A listed node's receiver process must exist before the query that lists the senders, and later have WAL from after that query. The result is kept for the senders' process IDs and start times, so a server that later loses its route to the standby keeps its majority. Confirming by a probe of the standbys each time was rejected, because it adds a round trip to every request. A listed node that cascades from another standby is taken for the primary's sender if an outside replica streams from the primary under its name. A receiver names its upstream only by an address, which can be a proxy's, and counting only probed positions would add 200 ms to each request. `TestReplicaWithTheNameOfACascadingMemberDoesNotCount` is expected to fail.
+A server that never saw both senders still counted the clone, also beside a stalled member that had lost its sender. Remembering shared names was therefore replaced by the opposite rule: no sender counts in full until it is identified. A listed node's receiver process must exist before the query that lists the senders, and later have WAL from after that query. The result is kept for the senders' process IDs and start times, so a server that later loses its route to the standby keeps its majority. Confirming by a probe of the standbys each time was rejected, because it adds a round trip to every request. That left [a listed node that cascades](replica-with-a-cascading-name.md).
 
 An independent model tester found two regressions in that. The primary escapes a name and truncates it to 63 bytes, so a standby with a long or non-ASCII name never matched its probe. And a branch host that could reach only the primary stopped trimming its WAL, because it at first trusted the names only if its URL omitted nodes.
 

@@ -96,6 +96,9 @@ func (p *Pool) Confirm(ctx context.Context, conn *pgx.Conn, reads ...*pgx.Queued
 	for pollCount := 0; err == nil && !quorum.hasFlushed(markerLSN); pollCount++ {
 		err = quorum.checkStandbys()
 		if err == nil || len(quorum.listMembers()) < len(quorum.Standbys) && time.Now().Before(probesAwaitedUntil) {
+			if quorum.awaitsProbe(markerLSN) {
+				p.requestReceiverProbes()
+			}
 			time.Sleep(backoff.GetDelay(pollCount))
 			nodes := p.getListedNodes()
 			quorum, err = p.scanQuorum(conn.QueryRow(ctx, quorumQuery), nodes)

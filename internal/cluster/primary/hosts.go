@@ -74,6 +74,8 @@ type host struct {
 	address string
 	// config connects to this host only.
 	config *pgxpool.Config
+	// probeRequests ends the wait for the next probe.
+	probeRequests chan struct{}
 
 	// The result of the last probe, guarded by Pool.mutex.
 	isProbed bool
@@ -111,7 +113,7 @@ func parseHosts(url string) ([]*host, error) {
 		variants := slices.DeleteFunc(listTargets(config.ConnConfig), func(variant *pgconn.FallbackConfig) bool { return formatAddress(variant) != address })
 		config.ConnConfig.Host, config.ConnConfig.Port = target.Host, target.Port
 		config.ConnConfig.TLSConfig, config.ConnConfig.Fallbacks = variants[0].TLSConfig, variants[1:]
-		hosts = append(hosts, &host{address: address, config: config})
+		hosts = append(hosts, &host{address: address, config: config, probeRequests: make(chan struct{}, 1)})
 	}
 	return hosts, nil
 }

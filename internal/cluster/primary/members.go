@@ -3,11 +3,12 @@ package primary
 // An application_name is no identity, and the primary cannot tell which node is behind a WAL sender. A sender is
 // identified as that of a node in the Pool's URL as follows:
 //
-//  1. A probe shows that the node's WAL receiver streams under the name. A receiver process has one connection.
+//  1. A probe shows that the node's WAL receiver streams under the name, from the primary's address. A receiver process has one connection.
 //  2. A later query lists the senders with that name, and the primary's flush position.
 //  3. A later probe shows that the same receiver has flushed WAL beyond that position. So its sender was in the list.
 //
 // The senders are identified once there are as many such receivers. Until then, the name has only the position that a probe reports.
+// That is permanent for a receiver with another upstream address, which can be that of a proxy or of a cascading standby.
 
 import (
 	"cmp"
@@ -52,6 +53,8 @@ func parseStreamingName(conninfo []byte) string {
 type receiver struct {
 	address   string
 	processID int32
+	// followsPrimary is true if it has connected to the primary's address in the URL, or to the one at which the primary accepts probes.
+	followsPrimary bool
 }
 
 // listedNodes is what the last probes showed of the hosts in the Pool's URL.
@@ -77,7 +80,8 @@ func (p *Pool) getListedNodes() listedNodes {
 		if p.current != nil && host.state.receivedTimeline == p.current.timeline {
 			receivedLSN = host.state.receivedLSN
 		}
-		nodes.receivedLSNs[name][receiver{host.address, host.state.receiverID}] = receivedLSN
+		followsPrimary := p.current != nil && slices.Contains([]string{p.current.host.address, p.current.host.state.serverAddress}, host.state.upstreamAddress)
+		nodes.receivedLSNs[name][receiver{host.address, host.state.receiverID, followsPrimary}] = receivedLSN
 	}
 	return nodes
 }
@@ -108,7 +112,7 @@ func (o *senderObservations) identifySenders(standby Standby, flushLSN LSN, earl
 	}
 	remainingCount, advancedCount := 0, 0
 	for current, receivedLSN := range later.receivedLSNs[standby.Name] {
-		if _, isObserved := observed.receivers[current]; isObserved {
+		if _, isObserved := observed.receivers[current]; isObserved && current.followsPrimary {
 			remainingCount++
 			if receivedLSN > observed.flushLSN {
 				advancedCount++
@@ -140,6 +144,7 @@ func WithTrustedStandbyNames() Option {
 func (p *Pool) markMembers(quorum Quorum, synchronousNames []string, earlier listedNodes) {
 	later := p.getListedNodes()
 	for index, standby := range quorum.Standbys {
+		quorum.Standbys[index].SenderLSN = standby.FlushLSN
 		receivedLSNs := slices.Collect(maps.Values(later.receivedLSNs[standby.Name]))
 		switch {
 		case p.trustsStandbyNames && slices.Contains(synchronousNames, standby.Name):
@@ -158,6 +163,11 @@ func (p *Pool) markMembers(quorum Quorum, synchronousNames []string, earlier lis
 			surplusCount--
 		}
 	}
+}
+
+// awaitsProbe reports whether only a probe is missing for a standby of q to count for lsn.
+func (q Quorum) awaitsProbe(lsn LSN) bool {
+	return slices.ContainsFunc(q.Standbys, func(standby Standby) bool { return standby.FlushLSN < lsn && lsn <= standby.SenderLSN })
 }
 
 // listMembers returns the standbys that count towards a majority, by descending FlushLSN.

@@ -232,7 +232,7 @@ func TestTrustedStandbyNameCountsWhileItsListedNodeIsUnreachable(t *testing.T) {
 	assert.NotZero(t, quorum.MajorityLSN)
 }
 
-// This is expected to fail: the member receives new WAL while the primary has one sender with its name, but that is its upstream's.
+// The member receives new WAL while the primary has one sender with its name, but that is its upstream's.
 func TestReplicaWithTheNameOfACascadingMemberDoesNotCount(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithClone(t)
@@ -246,8 +246,11 @@ func TestReplicaWithTheNameOfACascadingMemberDoesNotCount(t *testing.T) {
 		waitForConfirmation(t, pool)
 	}
 	member.Kill(t)
+	for range 2 {
+		assert.ErrorIs(t, confirmOnce(t.Context(), pool), primary.ErrNoQuorum)
+	}
+	member.Start(t)
 	waitForConfirmation(t, pool)
-	t.Skip("expected failure: the replica outside the cluster made the majority")
 }
 
 // startClusterWithClone returns a cluster of two nodes. Its second standby is outside, and streams under the name of the first.

@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgland/pgland/internal/base/clock"
 	"github.com/pgland/pgland/internal/base/postgres"
 	"github.com/pgland/pgland/internal/cluster/install"
 )
@@ -35,7 +34,8 @@ SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE ` + TimelineSQL + ` END,
        pg_postmaster_start_time(),
        EXISTS (SELECT FROM pg_stat_get_wal_senders() WHERE sync_priority > 0 AND replay_lsn IS NOT NULL),
        pg_backend_pid(),
-       convert_to(coalesce(conninfo, ''), 'SQL_ASCII'), coalesce(pid, 0), coalesce(received_tli, 0), coalesce(flushed_lsn, '0/0')
+       convert_to(coalesce(conninfo, ''), 'SQL_ASCII'), coalesce(pid, 0), coalesce(received_tli, 0), coalesce(flushed_lsn, '0/0'),
+       convert_to(coalesce(sender_host, ''), 'SQL_ASCII'), coalesce(sender_port, 0), coalesce(host(inet_server_addr()), ''), coalesce(inet_server_port(), 0)
 FROM (SELECT) AS node LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 // hostState is the answer to one probe.
@@ -51,6 +51,10 @@ type hostState struct {
 	// receivedTimeline and receivedLSN are the flush position of that WAL receiver.
 	receivedTimeline uint32
 	receivedLSN      LSN
+	// upstreamAddress is the address to which that WAL receiver has connected.
+	upstreamAddress string
+	// serverAddress is the address at which the node accepted the probe's connection.
+	serverAddress string
 	// restoreCause is empty unless the node must be adopted before its use.
 	restoreCause string
 }
@@ -74,7 +78,26 @@ func (p *Pool) runProbes(ctx context.Context, host *host) {
 			state, err = prober.probeHost(ctx)
 		}
 		p.recordProbe(host, state, err)
-		_ = clock.Sleep(ctx, probeInterval)
+		select {
+		case <-ctx.Done():
+		case <-host.probeRequests:
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// requestReceiverProbes starts the next probe of each streaming host without waiting for probeInterval.
+func (p *Pool) requestReceiverProbes() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, host := range p.hosts {
+		if host.state.streamingName == "" {
+			continue
+		}
+		select {
+		case host.probeRequests <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -87,10 +110,14 @@ func (p *prober) probeHost(ctx context.Context) (state hostState, err error) {
 		}
 	}
 	var backendPID uint32
-	var conninfo []byte
+	var conninfo, upstreamHost []byte
+	var server pgconn.FallbackConfig
+	var upstreamPort uint16
 	err = p.conn.QueryRow(ctx, probeQuery).Scan(&state.timeline, &state.startedAt, &state.hasSynchronousStandby, &backendPID,
-		&conninfo, &state.receiverID, &state.receivedTimeline, &state.receivedLSN)
+		&conninfo, &state.receiverID, &state.receivedTimeline, &state.receivedLSN, &upstreamHost, &upstreamPort, &server.Host, &server.Port)
 	state.streamingName = parseStreamingName(conninfo)
+	state.upstreamAddress = formatAddress(&pgconn.FallbackConfig{Host: string(upstreamHost), Port: upstreamPort})
+	state.serverAddress = formatAddress(&server)
 	if err == nil && backendPID != p.conn.PgConn().PID() {
 		err = ErrPooler // A pooler sends a process ID of its own at startup.
 	}

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,8 +50,11 @@ const replicationColumns = `
 // Standby is a connected physical standby.
 type Standby struct {
 	// Name is the standby's application_name in lower case.
-	Name      string
-	FlushLSN  LSN
+	Name string
+	// FlushLSN is the position for which the standby counts. It is below SenderLSN while it is that of the node's last probe.
+	FlushLSN LSN
+	// SenderLSN is the flush position that was acknowledged to the primary under this name.
+	SenderLSN LSN
 	ReplayLSN LSN
 	// FlushLag is the delay of the standby's last acknowledgement. It does not
 	// grow while the standby is silent.
@@ -75,8 +79,8 @@ type Quorum struct {
 	// MajorityLSN is the position that a majority of the nodes has flushed. It
 	// is 0 if no majority is connected.
 	MajorityLSN LSN
-	// LagBytes is the distance from MajorityLSN to FlushLSN, and Lag is the
-	// FlushLag of the last standby that the majority needs.
+	// LagBytes is the distance from SenderLSN to FlushLSN, and Lag is the
+	// FlushLag, of the last standby that the majority needs.
 	LagBytes uint64
 	Lag      time.Duration
 }
@@ -142,9 +146,11 @@ func (p *Pool) scanQuorum(row pgx.Row, nodes listedNodes) (Quorum, error) {
 	case requiredCount == 0:
 		quorum.MajorityLSN = quorum.FlushLSN
 	case requiredCount <= len(members):
+		quorum.MajorityLSN = min(members[requiredCount-1].FlushLSN, quorum.FlushLSN)
+		slices.SortStableFunc(members, func(left, right Standby) int { return cmp.Compare(right.SenderLSN, left.SenderLSN) })
 		slowest := members[requiredCount-1]
-		quorum.MajorityLSN = min(slowest.FlushLSN, quorum.FlushLSN)
-		quorum.LagBytes, quorum.Lag = uint64(quorum.FlushLSN-quorum.MajorityLSN), slowest.FlushLag
+		quorum.LagBytes = uint64(quorum.FlushLSN - min(slowest.SenderLSN, quorum.FlushLSN))
+		quorum.Lag = slowest.FlushLag
 	}
 	return quorum, nil
 }

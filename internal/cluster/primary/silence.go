@@ -23,6 +23,9 @@ func (p *Pool) ProbeQuorum(ctx context.Context) (Quorum, error) {
 	quorum := first
 	deadline := time.Now().Add(SilenceTimeout)
 	for err == nil && slices.ContainsFunc(quorum.Standbys, first.isSilentSince) && time.Now().Before(deadline) {
+		if quorum.awaitsProbe(first.FlushLSN) {
+			p.requestReceiverProbes()
+		}
 		_ = clock.Sleep(ctx, silencePollInterval) // The query reports the end of ctx.
 		quorum, err = p.GetQuorum(ctx)
 	}

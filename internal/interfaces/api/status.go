@@ -89,7 +89,7 @@ func readQuorum(ctx context.Context, pool *primary.Pool, status *model.Status) e
 		Primary: node.Address, Timeline: node.Timeline, Standbys: []model.StandbyStatus{},
 	}
 	for _, standby := range quorum.Standbys {
-		lagBytes := uint64(quorum.FlushLSN - min(standby.FlushLSN, quorum.FlushLSN))
+		lagBytes := uint64(quorum.FlushLSN - min(standby.SenderLSN, quorum.FlushLSN))
 		status.Quorum.Standbys = append(status.Quorum.Standbys, model.StandbyStatus{Name: standby.Name, LagBytes: lagBytes})
 	}
 	return err
