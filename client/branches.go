@@ -57,7 +57,7 @@ func (c *Client) ListBranches(ctx context.Context) (*model.RecordedBranchList, e
 // GetDraft returns the proposal file for what has been committed on a branch. A
 // record that cannot be replayed is not an error: the draft then has Problems.
 func (c *Client) GetDraft(ctx context.Context, name string, options model.DraftOptions) (*model.Draft, error) {
-	query := url.Values{"title": {options.Title}, "unasserted": options.Unasserted}
+	query := url.Values{"title": {options.Title}, "unasserted": options.Unasserted, "unordered": options.Unordered}
 	for key, numbers := range map[string][]int{"omit": options.Omit, "literal": options.Literal} {
 		for _, number := range numbers {
 			query.Add(key, strconv.Itoa(number))

@@ -46,6 +46,9 @@ type DraftOptions struct {
 	// Unasserted lists the responses on which no write depends: TABLE.COLUMN or SCHEMA.TABLE.COLUMN
 	// for one column of every result, or a statement's number for its rows and its row count.
 	Unasserted []string `json:"unasserted,omitempty"`
+	// Unordered lists the keys, as TABLE.COLUMN or SCHEMA.TABLE.COLUMN, by which no consumer polls for new rows.
+	// A row with a reserved key may then land after rows with higher ones.
+	Unordered []string `json:"unordered,omitempty"`
 }
 
 // DraftTimeout is how long a server may take to write and replay the file for a record.

@@ -11,7 +11,7 @@ Found by an independent model tester.
 
 Failed attempt: requiring that the code names the key's column. A second tester passed that by an alias, by `>= ALL`, and by a copy of the key in another table.
 
-Rejected: that assertion after every lock. An ORM's `select_for_update` and `create` would then never land on a busy table. So a consumer that polls `id > last_id` can still miss a row with a reserved key, which the file shows as a literal.
+Rejected: that assertion after every lock. An ORM's `select_for_update` and `create` would then never land on a busy table. A [later fix](poller-misses-reserved-key.md) asserts it for every reserved key, unless a flag waives that.
 
 **Cost.** Such a session is refused if a customer inserts before the landing, unless it has `--literal`. The role must be able to read the key.
 

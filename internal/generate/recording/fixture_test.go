@@ -149,17 +149,17 @@ func (b *testBranch) land(options ...model.DraftOptions) string {
 
 // requireStaleRead rehearses the record, executes customerSQL on the primary, and
 // requires a refusal of the landing whose message contains expected.
-func (b *testBranch) requireStaleRead(customerSQL, expected string) {
+func (b *testBranch) requireStaleRead(customerSQL, expected string, options ...model.DraftOptions) {
 	b.t.Helper()
-	proposal := b.runAfter(customerSQL)
+	proposal := b.runAfter(customerSQL, options...)
 	require.Equal(b.t, model.ReasonStaleRead, proposal.Reason, "%+v", proposal.Verdict.Refusal)
 	require.Contains(b.t, proposal.Verdict.Refusal.Message, expected)
 }
 
 // runAfter rehearses the record, executes customerSQL on the primary, and returns the proposal with its verdict.
-func (b *testBranch) runAfter(customerSQL string) *model.Proposal {
+func (b *testBranch) runAfter(customerSQL string, options ...model.DraftOptions) *model.Proposal {
 	b.t.Helper()
-	proposal, err := b.fixture.api.Rehearse(b.t.Context(), client.Submission{Source: b.propose(model.DraftOptions{})}, nil)
+	proposal, err := b.fixture.api.Rehearse(b.t.Context(), client.Submission{Source: b.propose(append(options, model.DraftOptions{})[0])}, nil)
 	require.NoError(b.t, err)
 	require.Equal(b.t, model.StateRehearsed, proposal.State, "%+v", proposal.Verdict)
 	b.fixture.Exec(b.t, customerSQL)

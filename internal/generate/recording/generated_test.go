@@ -46,7 +46,9 @@ func TestValuesDerivedFromGeneratedOnesLand(t *testing.T) {
 				execute(t, connection, fmt.Sprintf(`DO $$ BEGIN UPDATE receipts SET signature = '%s' WHERE id = %s; END $$`, signature, id))
 			}
 			f.Exec(t, `INSERT INTO receipts (body) SELECT 'customer' FROM generate_series(1, 10)`)
-			b.land(b.omitRolledBackReads(0, strings.Count(test.preparation, "DO ")))
+			options := b.omitRolledBackReads(0, strings.Count(test.preparation, "DO "))
+			options.Unordered = []string{"receipts.id"}
+			b.land(options)
 			for id, signature := range signatures {
 				assert.Equal(t, signature+signature, f.queryText(t,
 					`SELECT signature || encode(sha256(textsend(concat(id, token, body))), 'hex') FROM receipts WHERE id = `+id))

@@ -115,7 +115,8 @@ func TestRecordsLand(t *testing.T) {
 		// Customers would take the keys that the branch has generated, had they not been reserved.
 		f.Exec(t, `INSERT INTO orders (account_id, label) SELECT 11, 'customer' FROM generate_series(1, 3);
 			INSERT INTO items (order_id, name) SELECT id, 'x' FROM orders`)
-		b.land(model.DraftOptions{Omit: []int{1, 5}, Unasserted: []string{"orders.created_at"}}) // ColumnTypes reads an arbitrary row, and statement 5 is the discarded insert.
+		// ColumnTypes reads an arbitrary row, and statement 5 is the discarded insert.
+		b.land(model.DraftOptions{Omit: []int{1, 5}, Unasserted: []string{"orders.created_at"}, Unordered: []string{"orders.id", "items.id"}})
 		assert.Equal(t, "customer:x customer:x customer:x renamed:a second:c",
 			f.queryText(t, `SELECT string_agg(label || ':' || name, ' ' ORDER BY label, name) FROM items JOIN orders ON orders.id = order_id`))
 		assert.Equal(t, "70", f.queryText(t, `SELECT balance FROM accounts WHERE id = 10`))

@@ -24,6 +24,7 @@ type draftInput struct {
 	Omit       []int    `query:"omit,explode" doc:"Repeatable. The number of a statement to leave out."`
 	Literal    []int    `query:"literal,explode" doc:"Repeatable. The number of a statement that is correct as written, although a value differs in the landing."`
 	Unasserted []string `query:"unasserted,explode" doc:"Repeatable. TABLE.COLUMN, or the number of a statement, on whose returned values no write depends."`
+	Unordered  []string `query:"unordered,explode" doc:"Repeatable. The TABLE.COLUMN of a key by which no consumer polls for new rows."`
 }
 
 func (*draftInput) getWait() time.Duration { return model.DraftTimeout }
@@ -52,7 +53,7 @@ func (a *API) addBranchOperations() {
 		OperationID: "get-draft", Method: http.MethodGet, Path: path + "/draft", Summary: "Turn a branch's record into a proposal file",
 		Description: "Submits nothing. If a statement cannot be replayed, the response has problems and no source.",
 	}, func(ctx context.Context, current *call, input *draftInput) (*model.Draft, error) {
-		options := model.DraftOptions{Title: input.Title, Omit: input.Omit, Literal: input.Literal, Unasserted: input.Unasserted}
+		options := model.DraftOptions{Title: input.Title, Omit: input.Omit, Literal: input.Literal, Unasserted: input.Unasserted, Unordered: input.Unordered}
 		return convertBranchError(current.Recordings.BuildDraft(ctx, current.getOwner(), input.Name, options))
 	})
 	addOperation(a, huma.Operation{

@@ -78,6 +78,7 @@ func newBranchProposeCommand() *cobra.Command {
 	command.Flags().IntSliceVar(&options.Omit, "omit", nil, "leave out the statements with these numbers")
 	command.Flags().IntSliceVar(&options.Literal, "literal", nil, "the statements with these numbers are correct as written, although a value differs in the landing")
 	command.Flags().StringSliceVar(&options.Unasserted, "unasserted", nil, "do not assert this `TABLE.COLUMN`, or the response of the statement with this number, because no write depends on it")
+	command.Flags().StringSliceVar(&options.Unordered, "unordered", nil, "let a reserved key of this `TABLE.COLUMN` land after higher ones, because no consumer polls by that key")
 	return setClientFunc(command, inspectionRetryTimeout, func(command *cobra.Command, api *client.Client, arguments []string) error {
 		if len(arguments) == 0 {
 			list, err := api.ListBranches(command.Context())

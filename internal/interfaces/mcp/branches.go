@@ -23,6 +23,7 @@ type draftInput struct {
 	Omit       []int    `json:"omit,omitempty" jsonschema:"Numbers of recorded statements to leave out. Omit a read only if no written value depends on it."`
 	Literal    []int    `json:"literal,omitempty" jsonschema:"Numbers of recorded statements that are correct as written. Use it only where a problem names --literal and that is true."`
 	Unasserted []string `json:"unasserted,omitempty" jsonschema:"Each is TABLE.COLUMN, or a statement's number as a string, on whose returned values no write depends. Use it only where a problem or a stale_read refusal names --unasserted and that is true. The reviewer sees it."`
+	Unordered  []string `json:"unordered,omitempty" jsonschema:"Each is the TABLE.COLUMN of a key by which no consumer polls for new rows. Use it only where a problem or a stale_read refusal names --unordered and that is true. The reviewer sees it."`
 }
 
 type proposeInput struct {
@@ -90,7 +91,7 @@ func (s *Server) getDraft(ctx context.Context, branch string, input draftInput) 
 	}
 	if len(draft.Problems) > 0 {
 		failure := newToolError(model.ErrorInvalidFile, "the record cannot be replayed faithfully",
-			"Pass the option that a problem names (unasserted, literal or omit) if its condition is true, or repeat the work on a new branch.")
+			"Pass the option that a problem names (unasserted, unordered, literal or omit) if its condition is true, or repeat the work on a new branch.")
 		failure.Problems = draft.Problems
 		return "", failure
 	}

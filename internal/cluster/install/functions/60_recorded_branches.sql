@@ -195,6 +195,11 @@ END $$;
 -- changed_columns has the TABLE.COLUMN of each column that differs. It is NULL if those are unknown.
 CREATE OR REPLACE FUNCTION pgland.raise_stale_read(label text, difference text, changed_columns text[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  IF starts_with(label, 'the order of ') THEN
+    RAISE 'the session''s rows would not follow %: a row has a higher key than the one that the session reserved', label USING ERRCODE = 'PL010',
+      HINT = format('Repeat the work on a new branch, without RETURNING. If no consumer polls for the rows above the last key that it read, run `pgland branch propose` with --unordered %s.',
+        substr(label, length('the order of ') + 1));
+  END IF;
   RAISE 'the result of % changed since the client read it: %', label, difference USING ERRCODE = 'PL010',
     HINT = 'Repeat the work on a new branch. If no write depends on ' || CASE
       WHEN changed_columns IS NOT NULL THEN format('%s, run `pgland branch propose` with --unasserted %s.',

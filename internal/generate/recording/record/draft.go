@@ -68,6 +68,7 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (d
 	b.parseOptions(len(entries))
 	b.locateWrites(entries)
 	b.write(nil, formatHeader(options))
+	b.assertKeyOrders()
 	for _, entry := range entries {
 		b.addProblem(entry, b.addEntry(entry))
 		b.addProblem(entry, b.applyLiteralOption(entry, b.generated.checkCommitDraws(entry)))
@@ -136,7 +137,7 @@ func (b *builder) locateWrites(entries []*Entry) {
 func formatHeader(options model.DraftOptions) string {
 	var text strings.Builder
 	text.WriteString("-- pgland:title " + strings.Join(strings.Fields(options.Title), " ") + "\n" + header)
-	if len(options.Unasserted)+len(options.Literal)+len(options.Omit) > 0 {
+	if len(options.Unasserted)+len(options.Unordered)+len(options.Literal)+len(options.Omit) > 0 {
 		text.WriteString("--\n-- The author has declared the following, which pgland cannot verify:\n")
 	}
 	for _, declaration := range options.Unasserted {
@@ -145,6 +146,9 @@ func formatHeader(options model.DraftOptions) string {
 			subject = "the response of statement " + subject
 		}
 		fmt.Fprintf(&text, "--   UNASSERTED: no write depends on %s.\n", subject)
+	}
+	for _, declaration := range options.Unordered {
+		fmt.Fprintf(&text, "--   UNORDERED: no consumer polls %s for the rows above the last key that it read.\n", strings.Join(strings.Fields(declaration), " "))
 	}
 	for _, number := range options.Literal {
 		fmt.Fprintf(&text, "--   LITERAL: statement %d is correct as written, although a value differs at landing.\n", number)

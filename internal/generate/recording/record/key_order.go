@@ -11,11 +11,14 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// locatePins finds the last statement among writes that pins a value of each column.
+// locatePins finds the first and the last statement among writes that pin a value of each column.
 func (g *generatedValues) locatePins(writes []*Entry) {
 	for _, entry := range writes {
 		for _, pinned := range g.listPins(entry, parseEntry(entry).GetInsertStmt()) {
 			g.lastPinNumbers[pinned.column.Column] = entry.Number
+			if pinned.hasAscendingKeys() && !slices.ContainsFunc(g.firstPins, func(first firstPin) bool { return first.column == pinned.column }) {
+				g.firstPins = append(g.firstPins, firstPin{entry, pinned.column, pinned.getFirstKey()})
+			}
 			if pinned.isOrderedIdentifier && !slices.Contains(g.orderedColumns, pinned.column) {
 				g.orderedColumns = append(g.orderedColumns, pinned.column)
 			}

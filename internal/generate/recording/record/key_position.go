@@ -102,13 +102,11 @@ func (b *builder) isOrderUsedFrom(number int, column *columnDefinition) bool {
 func (b *builder) formatKeyPositionAssertions(entry *Entry, pins []pinnedColumn) (statements string) {
 	for _, pinned := range pins {
 		column := pinned.column
-		if !column.hasSequence && !pinned.isOrderedIdentifier || slices.Contains(b.options.Literal, entry.Number) || !b.isOrderUsedFrom(entry.Number, column) {
+		if !pinned.hasAscendingKeys() || slices.Contains(b.options.Literal, entry.Number) || !b.isOrderUsedFrom(entry.Number, column) {
 			continue
 		}
-		firstKey := pinned.values[slices.IndexFunc(pinned.values, func(value *string) bool { return value != nil })]
 		label := fmt.Sprintf("the search for a value of %s.%s above the key that statement %d reserved (--literal %[3]d omits it)", column.table, column.name, entry.Number)
-		statements += fmt.Sprintf("SELECT pgland.assert_row_count(%s, count(*), 0)\nFROM (SELECT FROM %s WHERE %s > %s LIMIT 1) later_rows;\n",
-			QuoteText(label), column.qualifiedTable, syntax.QuoteIdentifier(column.name), quoteValue(firstKey))
+		statements += formatHigherKeyAssertion(label, column, pinned.getFirstKey())
 	}
 	return statements
 }

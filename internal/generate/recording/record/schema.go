@@ -68,6 +68,8 @@ type columnDefinition struct {
 	qualifiedTable string
 	// isInsertable is true if the branch's role has the privilege.
 	isInsertable bool
+	// hasRowSecurity is true if the table's policies apply to that role.
+	hasRowSecurity bool
 	// isNamedByTrigger is true if the code of a BEFORE INSERT trigger contains the column's name.
 	isNamedByTrigger bool
 	// isNamedByUpdateTrigger is the same for BEFORE UPDATE.
@@ -87,7 +89,9 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 		       named.trigger_types & 4 > 0, named.trigger_types & 16 > 0,
 		       coalesce(CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END, t.typdefault, ''),
 		       coalesce(f.confrelid, 0), coalesce(f.target, 0),
-		       coalesce(has_column_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), c.oid, a.attnum, 'INSERT'), false)
+		       coalesce(has_column_privilege((SELECT oid FROM pg_roles WHERE rolname = $1), c.oid, a.attnum, 'INSERT'), false),
+		       c.relrowsecurity AND NOT EXISTS (SELECT FROM pg_roles r WHERE rolname = $1 AND (
+		         rolsuper OR rolbypassrls OR NOT c.relforcerowsecurity AND pg_has_role(r.oid, c.relowner, 'USAGE')))
 		FROM pg_class c
 		JOIN pg_namespace n ON n.oid = c.relnamespace
 		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
@@ -107,7 +111,7 @@ func LoadSchema(ctx context.Context, database catalog.Querier, role string) (*Sc
 	_, err := pgx.ForEachRow(rows, []any{
 		&schemaName, &row.table, &row.TableOID, &row.Number, &row.name, &row.typeName, &row.qualifiedTable, &row.isIdentity,
 		&row.hasSequence, &row.isNamedByTrigger, &row.isNamedByUpdateTrigger, &row.defaultSQL, &row.references.TableOID, &row.references.Number,
-		&row.isInsertable,
+		&row.isInsertable, &row.hasRowSecurity,
 	}, func() error {
 		column := row
 		if table == nil || table.columns[0].TableOID != column.TableOID {
@@ -170,6 +174,16 @@ func loadColumnNames(ctx context.Context, database catalog.Querier) (map[Column]
 		return nil, fmt.Errorf("read the names of columns: %w", err)
 	}
 	return names, nil
+}
+
+// findDeclaredColumns returns the columns that declaration names as TABLE.COLUMN or SCHEMA.TABLE.COLUMN.
+func (s *Schema) findDeclaredColumns(declaration string) (columns []Column) {
+	for column, name := range s.columnNames {
+		if declaration == name.String() || declaration == name.schema+"."+name.String() {
+			columns = append(columns, column)
+		}
+	}
+	return columns
 }
 
 // insertsEveryRow reports whether no relation with this name can skip a row. That includes every view.

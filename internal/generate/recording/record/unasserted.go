@@ -48,11 +48,9 @@ func parseUnasserted(declarations []string, schema *Schema, entryCount int) (val
 		number, _ := strconv.Atoi(declaration)
 		values.numbers[number] = true
 		isKnown := number >= 1 && number <= entryCount
-		for column, name := range schema.columnNames {
-			if declaration == name.String() || declaration == name.schema+"."+name.String() {
-				values.columns[column] = true
-				isKnown = true
-			}
+		for _, column := range schema.findDeclaredColumns(declaration) {
+			values.columns[column] = true
+			isKnown = true
 		}
 		if !isKnown {
 			unknown = append(unknown, declaration)
