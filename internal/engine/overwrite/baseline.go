@@ -33,8 +33,10 @@ type TableBaseline struct {
 	Searches []SearchBaseline `json:"searches,omitempty"`
 	// FeedTable is for a [RemovalTest]. It can be nil.
 	FeedTable *footprint.Table `json:"feed_table,omitempty"`
-	// RebuiltRowCount is the number of deleted rows if the rehearsal also inserted rows, and no unique key says which of those replaces which.
+	// RebuiltRowCount is the number of deleted rows if the rehearsal also inserted rows.
 	RebuiltRowCount int64 `json:"rebuilt_row_count,omitempty"`
+	// IsRebuiltByKey is true if unique keys then matched all of its deletes, or all of its inserts.
+	IsRebuiltByKey bool `json:"is_rebuilt_by_key,omitempty"`
 
 	isUnknown bool
 	// ownValues is the result of [Baseline.AddOwnValues], and ownRowKeys has the rows that those writes have inserted.
@@ -160,6 +162,7 @@ func (r *Recorder) BuildBaseline() (Baseline, error) {
 	emptied := r.rule.NewRecorder()
 	emptied.keyRecords = r.keyRecords
 	emptied.rehearsedRows = r.rehearsedRows
+	emptied.replacementCounts = r.replacementCounts
 	emptied.clock = r.clock
 	*r = *emptied
 	return baseline, nil

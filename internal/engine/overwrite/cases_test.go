@@ -1,11 +1,13 @@
 package overwrite_test
 
 import (
+	"context"
 	_ "embed"
 	"errors"
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,9 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/control/declaration"
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/overwrite/overwritetest"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/testing/pgtest"
 	"github.com/pgland/pgland/model"
 )
@@ -46,6 +51,8 @@ func newFixture(t *testing.T) *overwritetest.Fixture {
 //	-- customer --         SQL that is committed between the rehearsal and the landing of each later proposal
 //	-- lands --            a proposal, which is rehearsed after reset_rows()
 //	-- refused[: TEXT] --  the same, for one whose refusal or hint contains TEXT
+//
+// After "lands" or "refused", the words "with feed" give the landing a simulated change feed. It has none otherwise, as after a change of leader.
 func TestCases(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob("testdata/cases/*.txtar")
@@ -64,15 +71,24 @@ func verifyCaseFile(t *testing.T, path string) {
 	for index, section := range archive.Files {
 		sql := string(section.Data)
 		kind, expectedText, _ := strings.Cut(section.Name, ": ")
+		kind, hasFeed := strings.CutSuffix(kind, " with feed")
 		switch kind {
 		case "setup":
 			f.Commit(sql)
 		case "customer":
 			customerSQL = sql
 		default:
-			verdict, text := judgeProposal(f, sql, customerSQL, index)
+			f.TestRemoval = nil
+			commitCustomerWrites := func() { f.Commit(customerSQL) }
+			if hasFeed {
+				commitCustomerWrites = func() { f.TestRemoval = commitWithSimulatedFeed(t, f, customerSQL) }
+			}
+			verdict, text := judgeProposal(f, sql, commitCustomerWrites, index)
 			if *updatesVerdicts && verdict != kind {
 				archive.Files[index].Name = verdict
+				if hasFeed {
+					archive.Files[index].Name += " with feed"
+				}
 				require.NoError(t, os.WriteFile(path, txtar.Format(archive), 0o600))
 			}
 			assert.Equal(t, kind, verdict, "%safter %s%s", sql, customerSQL, text)
@@ -81,11 +97,11 @@ func verifyCaseFile(t *testing.T, path string) {
 	}
 }
 
-func judgeProposal(f *overwritetest.Fixture, source, customerSQL string, earlyCount int) (verdict, text string) {
+func judgeProposal(f *overwritetest.Fixture, source string, commitCustomerWrites func(), earlyCount int) (verdict, text string) {
 	f.Commit(`CALL reset_rows()`)
 	oldestRunningXID := f.AssignXID()
 	rehearsed := f.Rehearse(source)
-	f.Commit(customerSQL)
+	commitCustomerWrites()
 	err := f.Execute(f.BindLanding(rehearsed, rehearsed.Evidence.Baseline, oldestRunningXID), earlyCount).CheckOverwrites()
 	if refusal, isRefusal := errors.AsType[*model.Refusal](err); isRefusal {
 		return "refused", refusal.Message + ". " + refusal.Hint
@@ -93,4 +109,20 @@ func judgeProposal(f *overwritetest.Fixture, source, customerSQL string, earlyCo
 		return "fails", err.Error()
 	}
 	return "lands", ""
+}
+
+// commitWithSimulatedFeed commits sql. Like the change feed, its result knows the deletes and updates of each table, but no old value outside a key.
+func commitWithSimulatedFeed(t *testing.T, f *overwritetest.Fixture, sql string) overwrite.RemovalTest {
+	f.Commit(`SELECT pg_stat_force_next_flush()`)
+	f.Commit(`BEGIN; ` + sql)
+	var deletedOIDs, updatedOIDs []uint32
+	require.NoError(t, f.Customer.QueryRow(t.Context(), `SELECT array_agg(relid) FILTER (WHERE n_tup_del > 0), array_agg(relid) FILTER (WHERE n_tup_upd > 0)
+		FROM pg_stat_xact_user_tables`).Scan(&deletedOIDs, &updatedOIDs))
+	f.Commit(`COMMIT`)
+	return func(_ context.Context, table footprint.Table, columnNames []string) (bool, error) {
+		testsOnlyKey := len(table.Identity) > 0 && sliceset.ContainsAll(table.Identity, columnNames)
+		return slices.ContainsFunc(table.Leaves, func(oid uint32) bool {
+			return slices.Contains(deletedOIDs, oid) || !testsOnlyKey && slices.Contains(updatedOIDs, oid)
+		}), nil
+	}
 }

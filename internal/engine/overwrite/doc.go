@@ -10,7 +10,7 @@
 //     The analysis of other code only selects the values that a baseline stores, or withholds an exemption.
 //  2. A value that the baseline lacks counts as someone else's, unless its row version precedes the submission.
 //  3. A delete that no insert matches stays a delete, so a failure to match can only cause a refusal.
-//  4. An inserted key passes only if the baseline shows that no row which the rehearsal read had it.
-//  5. After a search of its table, an insert passes only if the rehearsal made it, or no row that the search could find is gone.
+//  4. An inserted key passes only if the baseline or the change feed shows that no row has lost it.
+//  5. After a search of its table, an insert passes only if the rehearsal made it with the same values, or no row that the search could find is gone.
 //  6. Memory is bounded by [Limits]. Beyond them, fewer changes pass.
 package overwrite

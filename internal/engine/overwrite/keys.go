@@ -27,14 +27,14 @@ type InsertAnalysis struct {
 	IndexedRows map[string]filter.Filter `json:"indexed_rows,omitempty"`
 	// ConditionColumns has the columns of the condition of each other partial key.
 	ConditionColumns map[string][]string `json:"condition_columns,omitempty"`
-	// IsSearched is true if a search of the table can precede an insert. SearchedRows covers the rows that those
-	// find in any execution. Only a rehearsal needs these fields.
-	IsSearched   bool          `json:"-"`
-	SearchedRows filter.Filter `json:"-"`
+	// IsSearched is true if a search of the table can precede an insert. Only a rehearsal needs it.
+	IsSearched bool `json:"-"`
 	// LowerCaseKeys has the result of [FormatColumnList] for each key whose only custom equality is lower() of a column, or NULLS NOT DISTINCT.
 	LowerCaseKeys []string `json:"-"`
 	// RepeatableColumns lists the columns to which each insert gives the same values in two executions on equal data.
 	RepeatableColumns []string `json:"-"`
+	// ConstantColumns lists the columns to which each insert gives literals.
+	ConstantColumns []string `json:"-"`
 }
 
 // FormatColumnList returns a text that identifies the columns of a key.
@@ -51,12 +51,11 @@ type KeyBaseline struct {
 	ReinsertedHashes hashList `json:"reinserted_hashes,omitempty"`
 	// IsRead is true if the analysis shows both an insert into the table and a read of it.
 	IsRead bool `json:"is_read,omitempty"`
-	// IsComplete is true if ExistingHashes identifies every row that the rehearsal can have read.
-	IsComplete bool `json:"is_complete,omitempty"`
+	// IsComplete is true if ExistingHashes identifies every row that matched CoveredRows.
+	IsComplete  bool          `json:"is_complete,omitempty"`
+	CoveredRows filter.Filter `json:"covered_rows,omitzero"`
 	// IsFolded is true if ExistingHashes also has the result of hashFoldedValues for every row of the table.
 	IsFolded bool `json:"is_folded,omitempty"`
-	// CoveredRows limits IsComplete to the keys that match it, if the landing can search for others.
-	CoveredRows filter.Filter `json:"covered_rows,omitzero"`
 	// Prefix, unless it is empty, is a text such that ExistingHashes identifies every row whose first column begins with it.
 	Prefix string `json:"prefix,omitempty"`
 	// Maximum, unless it is empty, is the greatest value of the first column in the other rows, in the canonical form of its class.
@@ -186,6 +185,11 @@ func (r *Rule) mayRead(root *catalog.Table) bool {
 	return r.Analysis.HasHiddenReads || slices.Contains(r.Analysis.ReadTables, root.QualifiedName)
 }
 
+// readsAnyTable reports whether a customer's write can determine what the file inserts.
+func (r *Rule) readsAnyTable() bool {
+	return r.Analysis.HasHiddenReads || len(r.Analysis.ReadTables) > 0
+}
+
 // listInsertedKeys returns the keys of root that the rule protects.
 func (r *Rule) listInsertedKeys(root *catalog.Table) (keys []insertedKey) {
 	if !r.mayInsert(root) || r.allowsTable(root) {
@@ -262,8 +266,8 @@ func (r *Rule) listRecordedKeys(root *catalog.Table) (keys []insertedKey) {
 		if r.Baseline != nil && key.rehearsed == nil && r.mayRead(root) && (hasVisibleInsert || rehearsed != nil) {
 			key.rehearsed = &KeyBaseline{}
 		}
-		// Under a custom equality, even a plain insert can have the values of another row.
-		if r.Baseline == nil && (r.mayRead(root) || key.hasCustomEquality) || key.rehearsed != nil && key.rehearsed.canRefuse() {
+		// Under a custom equality, even a constant can have the values of another row.
+		if r.Baseline == nil && (r.readsAnyTable() || key.hasCustomEquality) || key.rehearsed != nil && key.rehearsed.canRefuse() {
 			keys = append(keys, key)
 		}
 	}
@@ -493,6 +497,9 @@ func (v *violation) describeInsertion() string {
 		action := fmt.Sprintf("the change would insert a row into %s that the rehearsal did not, after a search by (%s), and ", v.table.QualifiedName, strings.Join(names, ", "))
 		if v.insertion == insertionAfterRemovedRow {
 			return action + "someone has deleted or changed a row that this search could find"
+		}
+		if v.otherTableName != "" {
+			return action + "someone may have deleted or changed a row of " + v.otherTableName + ", which this search also reads"
 		}
 		return action + "someone may have deleted a row that this search could find, because those rows are too many to compare, or not readable"
 	}

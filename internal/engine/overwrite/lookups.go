@@ -5,32 +5,16 @@ package overwrite
 import (
 	"slices"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/cluster/changefeed"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
-// findCoveredRows returns [KeyBaseline.CoveredRows] for a list of s.readRows.
-func (s *keySearch) findCoveredRows(key insertedKey, record *keyRecord) filter.Filter {
-	names := key.listColumnNames()
-	// A search for a day or a time finds other rows in each execution.
-	isTime := func(name string) bool {
-		return getValueKind(s.root.Columns[s.root.FindColumn(name)]) >= kindTimestampWithZone
-	}
-	var filters []filter.Filter
-	for _, read := range s.keyReads {
-		if !read.IsAll() && matchesAll(read.ListColumns(), func(name string) bool { return slices.Contains(names, name) }) {
-			filters = append(filters, read.Project(func(name string) bool { return !isTime(name) }))
-		}
-	}
-	covered := filter.Or(filters...)
-	switch {
-	case len(filters) == 0 && len(s.keyReads) > 0 || !key.isExact || !s.inserts.IsSearched:
-	case s.inserts.SearchedRows.Implies(covered): // No execution searches another key.
-	case record.firstInsertedValues != nil && !isMatch(covered, key.listColumnNames, record.firstInsertedValues): // The file inserts keys without a search for them.
-	default:
-		return covered
-	}
-	return filter.All()
+// findCoveredRows returns [KeyBaseline.CoveredRows] for a list of s.readRows. It has only the reads that test no column outside key.
+func (s *keySearch) findCoveredRows(key insertedKey) filter.Filter {
+	return filter.Or(slices.DeleteFunc(slices.Clone(s.keyReads), func(read filter.Filter) bool {
+		return !key.isExact || !sliceset.ContainsAll(key.listColumnNames(), read.ListColumns())
+	})...)
 }
 
 // isMatch reports whether every row that has these values, in the columns that listNames returns, is one of rows.

@@ -1,6 +1,6 @@
 package overwrite
 
-// This file handles a change that deletes rows of a table and inserts others, if no unique key says which replaces which.
+// This file handles a change that deletes rows of a table and inserts others, if unique keys do not say for all of them which replaces which.
 // Any insert can then restore a row that someone has deleted, so the landing must itself delete each row that the rehearsal did.
 
 import (
@@ -13,16 +13,22 @@ import (
 )
 
 // markRebuiltTables sets [TableBaseline.RebuiltRowCount] in baseline. result has the counts of its rehearsal.
-func (r *Rule) markRebuiltTables(baseline Baseline, result model.Result) {
+func (r *Recorder) markRebuiltTables(baseline Baseline, result model.Result) {
 	for _, counts := range result.Tables {
 		rehearsed := baseline[counts.Table]
-		if rehearsed == nil || !rehearsed.HasDeletes || rehearsed.HasReplacedRows || counts.Inserted == 0 {
+		if rehearsed == nil || !rehearsed.HasDeletes && !rehearsed.HasReplacedRows || counts.Inserted == 0 {
 			continue
 		}
-		if r.mayInsert(r.catalog.GetTable(rehearsed.OID)) {
+		if r.rule.mayInsert(r.rule.catalog.GetTable(rehearsed.OID)) {
 			rehearsed.RebuiltRowCount = counts.Deleted
+			rehearsed.IsRebuiltByKey = r.isRebuiltByKey(rehearsed.OID, counts)
 		}
 	}
+}
+
+// isRebuiltByKey reports whether, of the writes in counts, each delete or each insert is part of a replacement.
+func (r *Recorder) isRebuiltByKey(rootOID uint32, counts model.TableResult) bool {
+	return r.replacementCounts[rootOID] >= min(counts.Deleted, counts.Inserted)
 }
 
 // countUnrehearsedDelete takes the first write of a row.
@@ -53,7 +59,11 @@ func (r *Recorder) listIncompleteRebuilds(result model.Result) (tables []rebuilt
 		}
 		rehearsed := r.rule.Baseline.findTable(root)
 		deletedCount := counts.Deleted - r.comparison.unrehearsedDeleteCounts[root.OID]
-		if rehearsed != nil && deletedCount < rehearsed.RebuiltRowCount {
+		if rehearsed == nil || deletedCount >= rehearsed.RebuiltRowCount {
+			continue
+		}
+		_, hasRecordedInserts := r.replacementCounts[root.OID] // A staged change has other recorders.
+		if !rehearsed.IsRebuiltByKey || hasRecordedInserts && !r.isRebuiltByKey(root.OID, counts) {
 			tables = append(tables, rebuiltTable{root, rehearsed, deletedCount})
 		}
 	}
@@ -63,7 +73,7 @@ func (r *Recorder) listIncompleteRebuilds(result model.Result) (tables []rebuilt
 // VerifyRebuiltTables lets [Recorder.CheckRebuiltTables] pass each table in which nobody has deleted or updated a row. testRemoval can be nil.
 func (r *Recorder) VerifyRebuiltTables(ctx context.Context, result model.Result, testRemoval RemovalTest) error {
 	for _, rebuilt := range r.listIncompleteRebuilds(result) {
-		isIntact, err := testRemoval.isIntact(ctx, rebuilt.root, rebuilt.rehearsed, rebuilt.root.ListColumnNames())
+		isIntact, err := testRemoval.isIntact(ctx, rebuilt.rehearsed.getFeedTable(rebuilt.root), rebuilt.root.ListColumnNames())
 		if err != nil {
 			return err
 		}
@@ -83,7 +93,7 @@ func (r *Recorder) CheckRebuiltTables(result model.Result) error {
 	name := tables[0].root.QualifiedName
 	return &model.Refusal{
 		Reason: model.ReasonOverwrite, Table: name,
-		Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and its inserts, which repeat none of their unique keys, may restore a row that someone has deleted since",
+		Message: fmt.Sprintf("the change would delete only %d of the %d rows of %s that the rehearsal deleted, and its inserts, which do not all repeat their unique keys, may restore a row that someone has deleted since",
 			tables[0].deletedCount, tables[0].rehearsed.RebuiltRowCount, name),
 		Hint: fmt.Sprintf("Submit it again to review the current rows. To land it regardless, add `%s`.", FormatDirective(name, "")),
 	}

@@ -102,7 +102,9 @@ type Recorder struct {
 	deletedRows map[uniqueValue]int
 	// lastDeletes is by root OID.
 	lastDeletes map[uint32]lastDelete
-	keyRecords  map[keyID]*keyRecord
+	// replacementCounts has, for each root table with an insert, the number of inserts that replace a deleted row.
+	replacementCounts map[uint32]int64
+	keyRecords        map[keyID]*keyRecord
 	// rehearsedRows is by root OID. Only a rehearsal has entries.
 	rehearsedRows     map[uint32]rehearsedRows
 	rehearsedRowBytes int
@@ -121,7 +123,7 @@ func (r *Rule) NewRecorder() *Recorder {
 	return &Recorder{
 		rule: r, seed: maphash.MakeSeed(), tables: map[uint32]*table{}, earlierVersions: versionIndex{}, keyRecords: map[keyID]*keyRecord{},
 		deletedRows: map[uniqueValue]int{}, lastDeletes: map[uint32]lastDelete{}, builder: baselineBuilder{baseline: Baseline{}}, comparison: newComparison(),
-		rehearsedRows: map[uint32]rehearsedRows{},
+		rehearsedRows: map[uint32]rehearsedRows{}, replacementCounts: map[uint32]int64{},
 	}
 }
 
@@ -136,6 +138,7 @@ func (r *Recorder) Clone() *Recorder {
 	}
 	copied.deletedRows = maps.Clone(r.deletedRows)
 	copied.lastDeletes = maps.Clone(r.lastDeletes)
+	copied.replacementCounts = maps.Clone(r.replacementCounts)
 	copied.keyRecords = make(map[keyID]*keyRecord, len(r.keyRecords))
 	for id, record := range r.keyRecords {
 		copied.keyRecords[id] = record.clone()

@@ -19,7 +19,9 @@ type violation struct {
 	key       string
 	isDelete  bool
 	insertion insertion
-	columns   []column
+	// otherTableName, unless it is empty, is the table of [Search.OtherTables] that may have lost a row.
+	otherTableName string
+	columns        []column
 	// rehearsed and current are the old values of the first of columns.
 	rehearsed digest
 	current   value

@@ -46,6 +46,11 @@ func (r *Recorder) recordInsert(write Write) error {
 	if err != nil {
 		return err
 	}
+	replacementCount := r.replacementCounts[write.Table.RootOID]
+	if changeIndex != insertedRow {
+		replacementCount++
+	}
+	r.replacementCounts[write.Table.RootOID] = replacementCount
 	if changeIndex == insertedRow {
 		err = r.recordNewKeys(write)
 		if err != nil || write.IsSole || r.isFull() {

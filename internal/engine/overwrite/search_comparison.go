@@ -124,8 +124,12 @@ func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row [
 		if search.OmitsUnreadRows && search.CoveredGroups.IsAll() {
 			r.comparison.addUnlistedInsert(found, nil)
 		}
+		isCovered := search.coversGroup(groupValues)
+		if hasListedRows || !isCovered || search.OmitsUnreadRows {
+			r.comparison.addOtherTableTests(found, search.OtherTables)
+		}
 		switch {
-		case !search.coversGroup(groupValues):
+		case !isCovered:
 			r.comparison.addUnlistedInsert(found, search.RowColumns)
 		case hasListedRows:
 			state.unverifiedInserts[insert.getGroup()] = unverifiedInsert{groupValues, found}
@@ -190,7 +194,7 @@ func (c searchComparison) testManyRows(ctx context.Context, groups []searchedPai
 		return false, nil
 	}
 	root := c.unverifiedInserts[groups[0]].violation.table
-	return testRemoval.isIntact(ctx, root.Table, root.rehearsed, groups[0].search.RowColumns)
+	return testRemoval.isIntact(ctx, root.rehearsed.getFeedTable(root.Table), groups[0].search.RowColumns)
 }
 
 // verifyGroups takes the keys of c.unverifiedInserts that belong to one search.

@@ -2,7 +2,7 @@ package overwrite
 
 // This file and search_comparison.go protect the rows that a change searches for before an insert, as in INSERT ... WHERE NOT EXISTS.
 //
-// The rehearsal lists the rows that a search can find. An insert that the rehearsal did not make passes only
+// The rehearsal lists the rows that a search can find. An insert that differs from each of the rehearsal's in any column passes only
 // if all of them still exist, with the same values in the columns that it reads. That needs no knowledge of the search.
 // If the analysis proves that it equates columns with the inserted values, only the group of rows with those values counts.
 
@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,8 +45,43 @@ type Search struct {
 	UsedColumns   []string `json:"-"`
 	// Rows covers the rows that they find in any execution. Only a rehearsal needs it.
 	Rows filter.Filter `json:"-"`
+	// OtherTables lists the further tables that decide which rows they find. No list covers those.
+	OtherTables []SearchedTable `json:"other_tables,omitempty"`
+	// SpansInheritance is true if they can find a row of another table of the same inheritance hierarchy. No list then covers any group.
+	SpansInheritance bool `json:"spans_inheritance,omitempty"`
 	// IsHidden is true for the scans of code that the analysis does not see.
 	IsHidden bool `json:"is_hidden,omitempty"`
+}
+
+// SearchedTable has the arguments of a [RemovalTest].
+type SearchedTable struct {
+	Table   footprint.Table `json:"table"`
+	Columns []string        `json:"columns,omitempty"`
+}
+
+// AddOtherTable adds columnNames of table to s.OtherTables.
+func (s *Search) AddOtherTable(table footprint.Table, columnNames []string) {
+	index := slices.IndexFunc(s.OtherTables, func(other SearchedTable) bool { return other.Table.RootOID == table.RootOID })
+	if index < 0 {
+		index = len(s.OtherTables)
+		s.OtherTables = append(s.OtherTables, SearchedTable{Table: table})
+	}
+	s.OtherTables[index].Columns = sliceset.Add(s.OtherTables[index].Columns, columnNames...)
+}
+
+// ListHierarchyOIDs returns the tables that share an ancestor with root by plain inheritance, including root. It is empty if there is no other.
+func ListHierarchyOIDs(tables *catalog.Catalog, root *catalog.Table) (oids []uint32) {
+	for _, parent := range tables.Tables {
+		if len(parent.ChildOIDs) == 0 || parent.Kind == catalog.KindPartitioned {
+			continue
+		}
+		if leaves := tables.ListLeaves(parent.OID); slices.Contains(leaves, root) {
+			for _, leaf := range leaves {
+				oids = sliceset.Add(oids, leaf.OID)
+			}
+		}
+	}
+	return oids
 }
 
 // SearchBaseline describes the rows that a [Search] could find at the rehearsal.
@@ -55,7 +91,7 @@ type SearchBaseline struct {
 	GroupColumns  []string `json:"group_columns,omitempty"`
 	RowColumns    []string `json:"row_columns,omitempty"`
 	InsertColumns []string `json:"insert_columns,omitempty"`
-	// Format describes their types.
+	// Format describes the types of GroupColumns and RowColumns.
 	Format string `json:"format"`
 	// DirectiveColumns lists the columns whose directives allow every insert. An empty name stands for the whole table.
 	DirectiveColumns []string `json:"directive_columns"`
@@ -67,7 +103,7 @@ type SearchBaseline struct {
 	OmitsUnreadRows bool `json:"omits_unread_rows,omitempty"`
 	// InsertHashes has the group and the InsertColumns of each row that the rehearsal inserted, unless that group is known to have been empty.
 	InsertHashes hashPairList `json:"insert_hashes,omitempty"`
-	// OmitsGeneratedKeys is true if InsertColumns lacks a searched column, so that only the number of equal inserts is evidence.
+	// OmitsGeneratedKeys is true if InsertColumns lacks a column with keys that the rehearsal generated, so that only the number of equal inserts is evidence.
 	OmitsGeneratedKeys bool `json:"omits_generated_keys,omitempty"`
 	// Maximum, unless it is empty, is the canonical form of the greatest value of MaximumColumn in the rows that RowHashes lacks.
 	MaximumColumn string `json:"maximum_column,omitempty"`
@@ -131,7 +167,7 @@ func (r *Rule) bindSearch(root *catalog.Table, rehearsed *SearchBaseline) (bound
 	bound = &boundSearch{SearchBaseline: rehearsed}
 	bound.groupColumns = bindColumns(rehearsed.GroupColumns)
 	bound.rowColumns = bindColumns(rehearsed.RowColumns)
-	bound.insertColumns = bindColumns(rehearsed.InsertColumns)
+	bound.insertColumns = r.newInsertedKey(root, selectExistingColumns(root, rehearsed.InsertColumns), false, false).columns
 	return bound, format
 }
 
@@ -220,16 +256,27 @@ func (r *Rule) listExecutedSearches(root *catalog.Table, executed *footprint.Foo
 		return nil
 	}
 	searches := slices.Clone(r.Analysis.Inserts[root.QualifiedName].Searches)
-	if !slices.Contains(executed.HiddenScanTables, root.OID) {
+	hierarchyOIDs := ListHierarchyOIDs(r.catalog, root)
+	hidden := Search{IsHidden: true, SpansInheritance: sliceset.ContainsAny(executed.HiddenScanTables, hierarchyOIDs)}
+	if !hidden.SpansInheritance && !slices.Contains(executed.HiddenScanTables, root.OID) {
 		return searches
 	}
-	hidden := Search{IsHidden: true}
 	for _, read := range executed.Reads {
 		if isSearchOf(root, read, executed) && read.Method != footprint.MethodPredicted {
 			hidden.TestedColumns = sliceset.Add(hidden.TestedColumns, slices.Concat(read.Columns, read.Filter.ListColumns())...)
 			if read.HasAllColumns {
 				hidden.TestedColumns = root.ListColumnNames()
 			}
+		}
+	}
+	for _, oid := range executed.HiddenScanTables {
+		// Most other tables are sources of the inserted values, so only their deletes count.
+		var columnNames []string
+		if slices.Contains(hierarchyOIDs, oid) {
+			columnNames = r.catalog.GetTable(oid).ListColumnNames()
+		}
+		if oid != root.OID {
+			hidden.AddOtherTable(r.describeFeedTable(oid, executed), columnNames)
 		}
 	}
 	return append(searches, hidden)
@@ -269,16 +316,17 @@ func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBase
 		if isUsed || slices.Contains(root.Key, name) || len(root.Key)+len(search.TestedColumns)+len(search.UsedColumns) == 0 {
 			described.RowColumns = append(described.RowColumns, name)
 		}
-		if !isVolatile && (isTested || isUsed && len(search.EquatedColumns) == 0) {
+		if !isVolatile && (isUsed || !definition.IsGenerated) {
 			described.InsertColumns = append(described.InsertColumns, name)
+		}
+		if !isVolatile && (isTested || isUsed && len(search.EquatedColumns) == 0) {
+			described.DirectiveColumns = append(described.DirectiveColumns, name)
 		}
 	}
 	switch {
 	case len(described.GroupColumns) > 0:
 		described.DirectiveColumns = described.GroupColumns
-	case len(described.InsertColumns) > 0:
-		described.DirectiveColumns = described.InsertColumns
-	default:
+	case len(described.DirectiveColumns) == 0:
 		described.DirectiveColumns = []string{""}
 	}
 	_, described.Format = r.bindSearch(root, described)
@@ -319,7 +367,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 		return *described, err
 	}
 	described.RowHashes = newHashPairList(append(pairs, oldPairs...))
-	if isListed && !written.isTruncated {
+	if isListed && !written.isTruncated && !search.SpansInheritance {
 		described.CoveredGroups = coveredGroups
 	}
 	if !described.canRefuse() {
@@ -341,7 +389,7 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	described.InsertHashes = newHashPairList(slices.DeleteFunc(insertPairs, func(pair hashPair) bool {
 		return described.isComplete() && len(described.RowHashes.selectPairs(pair[:keyHashBytes])) == 0
 	}))
-	if err == nil && !described.CoveredGroups.IsAll() && !written.isTruncated {
+	if err == nil && !described.CoveredGroups.IsAll() && !written.isTruncated && !search.SpansInheritance {
 		err = bound.setMaximum(ctx, keys)
 	}
 	return *described, err
@@ -372,16 +420,28 @@ func findTableResult(result model.Result, root *catalog.Table) model.TableResult
 }
 
 // omitGeneratedKeys returns names without the columns in which one of inserted has a value of generatedKeys.
+// Sequences overlap, so that value must be the least if the column has integers.
 func omitGeneratedKeys(root *table, names []string, inserted []version, generatedKeys map[string]bool) ([]string, error) {
-	names = slices.Clone(names)
+	hasGeneratedKey := map[string]bool{}
+	minimums := map[string]int64{}
 	for _, current := range inserted {
 		row, err := root.parseVersion(current)
 		if err != nil {
 			return nil, err
 		}
-		names = slices.DeleteFunc(names, func(name string) bool { return generatedKeys[row[root.FindColumn(name)].text] })
+		for _, name := range names {
+			text := row[root.FindColumn(name)].text
+			number, err := strconv.ParseInt(text, 10, 64)
+			minimum, hasMinimum := minimums[name]
+			if err != nil {
+				hasGeneratedKey[name] = hasGeneratedKey[name] || generatedKeys[text]
+			} else if !hasMinimum || number < minimum {
+				minimums[name] = number
+				hasGeneratedKey[name] = generatedKeys[text]
+			}
+		}
 	}
-	return names, nil
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return hasGeneratedKey[name] }), nil
 }
 
 // hashVersions returns the result of hashRow for each of versions that can match rows.

@@ -13,32 +13,72 @@ import (
 // RemovalTest returns false only if no commit since the first rehearsal has deleted a row of table, or changed it in one of columnNames.
 type RemovalTest func(ctx context.Context, table footprint.Table, columnNames []string) (mayHaveRemoval bool, err error)
 
-// isIntact negates the result of t for root. It returns false if t or rehearsed is nil.
-func (t RemovalTest) isIntact(ctx context.Context, root *catalog.Table, rehearsed *TableBaseline, columnNames []string) (bool, error) {
-	if t == nil || rehearsed == nil || rehearsed.FeedTable == nil || rehearsed.OID != root.OID {
+// isIntact negates the result of t. It returns false if t or table is nil.
+func (t RemovalTest) isIntact(ctx context.Context, table *footprint.Table, columnNames []string) (bool, error) {
+	if t == nil || table == nil {
 		return false, nil
 	}
-	mayHaveRemoval, err := t(ctx, *rehearsed.FeedTable, columnNames)
+	mayHaveRemoval, err := t(ctx, *table, columnNames)
 	return err == nil && !mayHaveRemoval, err
 }
 
-// unlistedRows identifies the arguments of a RemovalTest.
+// describeFeedTable returns the argument of a RemovalTest for a root table, of which executed can name only partitions.
+func (r *Rule) describeFeedTable(rootOID uint32, executed *footprint.Footprint) footprint.Table {
+	described, isDescribed := executed.Tables[rootOID]
+	if isDescribed {
+		return described
+	}
+	described = footprint.Table{Name: r.catalog.GetTable(rootOID).QualifiedName, RootOID: rootOID, IsCovered: true}
+	for _, leaf := range r.catalog.ListLeaves(rootOID) {
+		described.Leaves = append(described.Leaves, leaf.OID)
+		described.IsCovered = described.IsCovered && leaf.IsCovered()
+	}
+	return described
+}
+
+// getFeedTable returns t.FeedTable, or nil unless t, which can be nil, describes root.
+func (t *TableBaseline) getFeedTable(root *catalog.Table) *footprint.Table {
+	if t == nil || t.OID != root.OID {
+		return nil
+	}
+	return t.FeedTable
+}
+
+// unlistedRows identifies the table of an insert, and the arguments of a RemovalTest.
 type unlistedRows struct {
-	rootOID    uint32
-	columnList string
+	insertedOID uint32
+	testedOID   uint32
+	columnList  string
 }
 
 // unlistedInserts has the first violations that depend on one unlistedRows, and the number of the others.
 type unlistedInserts struct {
+	testedTable  *footprint.Table
 	columnNames  []string
 	violations   []*violation
 	omittedCount int64
 }
 
-// addUnlistedInsert takes an insert that passes if no row has lost its values in columnNames.
+// addUnlistedInsert takes an insert that passes if no row of its table has lost its values in columnNames.
 func (c *comparison) addUnlistedInsert(found *violation, columnNames []string) {
-	rows := unlistedRows{found.table.OID, FormatColumnList(columnNames)}
+	root := found.table
+	c.addRemovalTest(found, root.OID, root.rehearsed.getFeedTable(root.Table), columnNames)
+}
+
+// addOtherTableTests takes an insert that passes only if no row of tables has lost its searched values.
+func (c *comparison) addOtherTableTests(found *violation, tables []SearchedTable) {
+	for index := range tables {
+		other := &tables[index]
+		dependent := *found
+		dependent.otherTableName = other.Table.Name
+		c.addRemovalTest(&dependent, other.Table.RootOID, &other.Table, other.Columns)
+	}
+}
+
+func (c *comparison) addRemovalTest(found *violation, testedOID uint32, testedTable *footprint.Table, columnNames []string) {
+	rows := unlistedRows{found.table.OID, testedOID, FormatColumnList(columnNames)}
 	inserts := c.unlistedInserts[rows]
+	inserts.testedTable = testedTable
 	inserts.columnNames = columnNames
 	hasListedColumns := slices.ContainsFunc(inserts.violations, func(listed *violation) bool { return slices.Equal(listed.columns, found.columns) })
 	if len(inserts.violations) < maxReportedKeys || !hasListedColumns {
@@ -81,8 +121,7 @@ func (r *Recorder) VerifyInserts(ctx context.Context, querier catalog.Querier, t
 		return err
 	}
 	for rows, inserts := range r.comparison.unlistedInserts {
-		root := inserts.violations[0].table
-		isIntact, err := testRemoval.isIntact(ctx, root.Table, root.rehearsed, inserts.columnNames)
+		isIntact, err := testRemoval.isIntact(ctx, inserts.testedTable, inserts.columnNames)
 		if err != nil {
 			return err
 		}

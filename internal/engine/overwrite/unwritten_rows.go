@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
@@ -67,6 +68,8 @@ type keySearch struct {
 	// readRows covers the rows that the change has read. It tests only columns of keys, which have indexes. keyReads has its part for each read.
 	readRows filter.Filter
 	keyReads []filter.Filter
+	// readsNoTable is true if no customer's write can make the file insert another key than the rehearsal did.
+	readsNoTable bool
 	// foldsKey is the result of canFoldKey for the current key.
 	foldsKey bool
 }
@@ -109,12 +112,13 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 	generatedKeys := r.rule.listGeneratedKeys(result)
 	for _, root := range r.rule.catalog.Tables {
 		inserts, hasVisibleInsert := r.rule.Analysis.Inserts[root.QualifiedName]
-		if root.OID != root.RootOID || !hasVisibleInsert && !executed.ReadsTable(root.OID) {
+		insertedCount := findTableResult(result, root).Inserted
+		if root.OID != root.RootOID || !hasVisibleInsert && insertedCount == 0 && !executed.ReadsTable(root.OID) {
 			continue
 		}
 		search := keySearch{
 			querier: querier, root: root, inserts: inserts, rowLimit: minListedRows + listedRowsPerWrite*result.CountWrites(), keyLimit: r.rule.Limits.KeyCount, readRows: filter.None(),
-			insertedCount: findTableResult(result, root).Inserted, generatedKeys: generatedKeys,
+			insertedCount: insertedCount, generatedKeys: generatedKeys, readsNoTable: !r.rule.readsAnyTable(),
 		}
 		if r.rule.isSearched(root, executed) {
 			search.rowLimit += min(listedRowsPerWrite*readRowCount, int64(search.keyLimit))
@@ -146,11 +150,11 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 			rehearsed := builder.getTable(r.getTable(root))
 			rehearsed.Searches = append(rehearsed.Searches, described)
 		}
-		if description, isDescribed := executed.Tables[root.OID]; isDescribed && baseline[root.QualifiedName] != nil {
-			baseline[root.QualifiedName].FeedTable = &description
+		if rehearsed := baseline[root.QualifiedName]; rehearsed != nil {
+			rehearsed.FeedTable = new(r.rule.describeFeedTable(root.OID, executed))
 		}
 	}
-	r.rule.markRebuiltTables(baseline, result)
+	r.markRebuiltTables(baseline, result)
 	clear(r.rehearsedRows)
 	clear(r.keyRecords)
 	return nil
@@ -183,19 +187,17 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 		described.IsFolded = true
 		hashes = append(hashes, record.foldedOldHashes...)
 	}
-	switch {
-	case err != nil || isListed || s.readRows.IsAll():
-	case s.readRows.IsNone():
-		isListed = true
-		described.CoveredRows = s.findCoveredRows(key, record)
-	default:
+	isListed = isListed || s.readsNoTable
+	needsFurtherRows := !isListed
+	if err == nil && needsFurtherRows && !s.readRows.IsAll() && !s.readRows.IsNone() {
 		hashes, isListed, err = s.listIndexedHashes(ctx, key, s.readRows.FormatSQL())
-		if isListed {
-			described.CoveredRows = s.findCoveredRows(key, record)
-		}
+		described.CoveredRows = s.findCoveredRows(key)
 	}
-	if err == nil && !isListed && !record.isTruncated && key.isExact {
-		hashes, described.Prefix, err = s.listPrefixHashes(ctx, key, record.insertedPrefix)
+	isConstant := sliceset.ContainsAll(s.inserts.ConstantColumns, described.Columns)
+	if err == nil && needsFurtherRows && !record.isTruncated && key.isExact && (!isConstant || !isListed && !s.readRows.IsNone()) {
+		var prefixHashes []uint64
+		prefixHashes, described.Prefix, err = s.listPrefixHashes(ctx, key, record.insertedPrefix)
+		hashes = append(hashes, prefixHashes...)
 	}
 	if err != nil {
 		return described, err
@@ -208,7 +210,7 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	}
 	described.InsertedHashes = newHashList(record.insertedHashes)
 	described.ReinsertedHashes = newHashList(record.reinsertedHashes)
-	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() || len(described.ExistingHashes) == 0)
+	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() && !described.IsFolded || len(described.ExistingHashes) == 0)
 	if described.IsComplete && described.CoveredRows.IsAll() || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
 		return described, nil
 	}
@@ -231,7 +233,7 @@ func (s *keySearch) findMaximum(ctx context.Context, indexed column) (string, er
 }
 
 // listPrefixHashes is listHashes for the rows whose first column of key begins as insertedPrefix does, as in "bonus-17".
-// It returns the prefix that it has used, or "". The search reads the whole table.
+// It returns the prefix that it has used, or "". Without a suitable index, the search reads the whole table.
 func (s *keySearch) listPrefixHashes(ctx context.Context, key insertedKey, insertedPrefix string) (hashes []uint64, prefix string, err error) {
 	// A digit usually begins the part that varies. Any other encoding could give a character outside ASCII another text.
 	prefix = insertedPrefix
@@ -246,10 +248,15 @@ func (s *keySearch) listPrefixHashes(ctx context.Context, key insertedKey, inser
 	}
 	var rowCount float64
 	err = s.querier.QueryRow(ctx, `SELECT coalesce(pg_catalog.sum(reltuples), 0) FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[])`, s.leafOIDs).Scan(&rowCount)
-	if err != nil || rowCount > float64(s.keyLimit) {
+	condition := fmt.Sprintf(`starts_with(%s, %s)`, syntax.QuoteIdentifier(first.Name), syntax.QuoteLiteral(prefix))
+	isCheap := rowCount <= float64(s.keyLimit)
+	if err == nil && !isCheap {
+		isCheap, err = s.isCheap(ctx, condition)
+	}
+	if err != nil || !isCheap {
 		return nil, "", err
 	}
-	hashes, isListed, err := s.listIndexedHashes(ctx, key, fmt.Sprintf(`starts_with(%s, %s)`, syntax.QuoteIdentifier(first.Name), syntax.QuoteLiteral(prefix)))
+	hashes, isListed, err := s.listIndexedHashes(ctx, key, condition)
 	if !isListed {
 		prefix = ""
 	}

@@ -9,7 +9,7 @@ import (
 
 // EvidenceFormat is the version of the stored form of [Evidence]. A release that
 // changes a field, or the analysis that fills it, increases it.
-const EvidenceFormat = 7
+const EvidenceFormat = 8
 
 // DecodeEvidence decodes stored evidence. For another format it returns only a baseline under
 // which every value counts as changed since the rehearsal. Another rehearsal must supply the rest.

@@ -51,6 +51,10 @@ type access struct {
 	hasReturning bool
 	// decidesNoInsert is true if the absence of a row cannot cause an insert.
 	decidesNoInsert bool
+	// isSource is true if an insert takes its rows from this scan, and fewer rows there give no further insert.
+	isSource bool
+	// joinedAccesses has lists of the accesses that decide with this one whether a query finds a row.
+	joinedAccesses [][]*access
 	// equalities lists values that the columns of each row have. See [column.identity].
 	equalities []equality
 	conjuncts  []*term

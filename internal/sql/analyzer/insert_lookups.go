@@ -24,6 +24,22 @@ func (a *analyzer) markComparedOutputs(firstIndex int) {
 	}
 }
 
+// markJoinedAccesses adds joined to the joinedAccesses of each of accesses.
+func markJoinedAccesses(accesses, joined []*access) {
+	for index := 0; len(joined) > 1 && index < len(accesses); index++ {
+		accesses[index].joinedAccesses = append(accesses[index].joinedAccesses, joined)
+	}
+}
+
+// markJoinedItems takes a FROM clause, its accesses, and those together with the accesses of the WHERE clause.
+// The preserved side of an outer join does not decide whether the other side has a row.
+func markJoinedItems(items []*pg.Node, fromAccesses, joined []*access) {
+	names := listOwnTables(&pg.SelectStmt{FromClause: items})
+	isPreserved := func(current *access) bool { return slices.Contains(names, current.location.Name) }
+	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), isPreserved), slices.DeleteFunc(slices.Clone(joined), isPreserved))
+	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), func(current *access) bool { return !isPreserved(current) }), joined)
+}
+
 // markReadOnlyQuery sets decidesNoInsert in the accesses of a top-level query, from firstIndex on, if no later statement can use its result.
 func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env environment) {
 	storesResult := syntax.Contains(query, func(node any) bool {
@@ -42,8 +58,8 @@ func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env e
 	}
 }
 
-// listScansBeforeInserts returns the scans of root whose result can decide what the file inserts into it.
-func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access) {
+// listScansBeforeInserts returns the scans of root, and of its inheritance hierarchy, whose result can decide what the file inserts into it.
+func (a *analyzer) listScansBeforeInserts(root *catalog.Table, hierarchyOIDs []uint32) (scans []*access) {
 	var insertIndexes []int
 	hasInsertInTrigger := false
 	for _, insert := range a.writeSets[root.OID].inserts {
@@ -53,7 +69,8 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table) (scans []*access)
 	scansTriggerWrite := a.scansTriggerWrite(root)
 	for _, current := range a.accesses {
 		canDecideInsert := current.site.runsInStatement || current.site.isBeforeTrigger || hasInsertInTrigger
-		if current.kind != accessScan || current.table.RootOID != root.OID || !canDecideInsert {
+		isRelated := current.table.RootOID == root.OID || slices.Contains(hierarchyOIDs, current.table.OID)
+		if current.kind != accessScan || !isRelated || !canDecideInsert {
 			continue
 		}
 		// Only RETURNING or a trigger can show a later statement whether a top-level UPDATE or DELETE found a row.
@@ -83,45 +100,71 @@ func (a *analyzer) scansTriggerWrite(root *catalog.Table) bool {
 
 // describeSearches completes inserts, which describes those into root.
 func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.InsertAnalysis) overwrite.InsertAnalysis {
-	scans := a.listScansBeforeInserts(root)
-	var searchedRows []filter.Filter
+	hierarchyOIDs := overwrite.ListHierarchyOIDs(a.catalog, root)
+	scans := a.listScansBeforeInserts(root, hierarchyOIDs)
 	for _, scan := range scans {
-		searchedRows = append(searchedRows, scan.getLiteralFilter())
 		if scan.isArbiter || scan.decidesNoInsert || a.isSourceOfLoop(scan, a.writeSets[root.OID].inserts) {
 			continue
 		}
+		spansInheritance := scan.table.RootOID != root.OID || scan.table.hasInheritanceChildren()
 		columns, inexactColumns := scan.listEquatedColumns(a.writeSets[root.OID].inserts)
 		exactColumns := sliceset.Subtract(columns, inexactColumns)
-		if !slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(exactColumns, key) }) {
-			inserts.Searches = addSearch(inserts.Searches, scan, columns)
+		if !spansInheritance && slices.ContainsFunc(root.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(exactColumns, key) }) {
+			continue
 		}
+		search := addSearch(&inserts, scan, columns)
+		search.SpansInheritance = search.SpansInheritance || spansInheritance
+		a.addDecidingReads(search, scan, root)
 	}
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
-	inserts.SearchedRows = filter.Or(searchedRows...)
 	inserts.IsSearched = len(scans) > 0
 	inserts.LowerCaseKeys = a.listLowerCaseKeys(root)
 	inserts.RepeatableColumns = a.listRepeatableColumns(root)
+	inserts.ConstantColumns = slices.DeleteFunc(root.ListColumnNames(), func(name string) bool {
+		return slices.ContainsFunc(a.writeSets[root.OID].inserts, func(insert *write) bool {
+			return insert.insertedValues[name] == nil || insert.insertedValues[name].literals == nil
+		})
+	})
 	return inserts
 }
 
-// addSearch adds scan to the element of searches that has equatedColumns.
-func addSearch(searches []overwrite.Search, scan *access, equatedColumns []string) []overwrite.Search {
-	index := slices.IndexFunc(searches, func(search overwrite.Search) bool { return slices.Equal(search.EquatedColumns, equatedColumns) })
-	if index < 0 && len(searches) >= maxSearches && len(equatedColumns) > 0 {
-		return addSearch(searches, scan, nil)
+// addDecidingReads adds to search what decides, apart from its own columns, which rows scan finds before an insert into root.
+func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root *catalog.Table) {
+	// An earlier update can compute a searched column from any other.
+	isUpdated := slices.ContainsFunc(scan.listUsedColumns(), func(name string) bool { return len(a.getWriteSet(scan.table).updatesByColumn[name]) > 0 })
+	for _, current := range a.accesses {
+		if isUpdated && current.table.RootOID == scan.table.RootOID && (current.site.runsInStatement || current.site.runsInTrigger) {
+			search.UsedColumns = sliceset.Add(search.UsedColumns, current.listUsedColumns()...)
+		}
+	}
+	if scan.table.RootOID != root.OID {
+		search.AddOtherTable(describeTable(a.catalog, scan.table.RootOID), search.UsedColumns)
+	}
+	for _, other := range slices.Concat(scan.joinedAccesses...) {
+		if other.kind == accessScan && other.table.RootOID != root.OID && !other.isSource {
+			search.AddOtherTable(describeTable(a.catalog, other.table.RootOID), other.listUsedColumns())
+		}
+	}
+}
+
+// addSearch adds scan to the element of inserts.Searches that has equatedColumns, and returns that.
+func addSearch(inserts *overwrite.InsertAnalysis, scan *access, equatedColumns []string) *overwrite.Search {
+	index := slices.IndexFunc(inserts.Searches, func(search overwrite.Search) bool { return slices.Equal(search.EquatedColumns, equatedColumns) })
+	if index < 0 && len(inserts.Searches) >= maxSearches && len(equatedColumns) > 0 {
+		return addSearch(inserts, scan, nil)
 	}
 	if index < 0 {
-		index = len(searches)
-		searches = append(searches, overwrite.Search{EquatedColumns: equatedColumns, Rows: filter.None()})
+		index = len(inserts.Searches)
+		inserts.Searches = append(inserts.Searches, overwrite.Search{EquatedColumns: equatedColumns, Rows: filter.None()})
 	}
-	search := &searches[index]
+	search := &inserts.Searches[index]
 	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
 	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
 	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)
 	if scan.isOutputCompared {
 		search.TestedColumns = sliceset.Add(search.TestedColumns, scan.columns...)
 	}
-	return searches
+	return search
 }
 
 // generatesValues reports whether two executions on equal data can compute different values, apart from the time.

@@ -63,7 +63,9 @@ type Plan struct {
 type Fixture struct {
 	Session  *execution.Session
 	Customer *pgx.Conn
-	t        *testing.T
+	// TestRemoval is optional. [Fixture.Execute] uses it in place of the change feed.
+	TestRemoval overwrite.RemovalTest
+	t           *testing.T
 }
 
 // NewFixture connects to database until the test ends.
@@ -134,7 +136,7 @@ func (f *Fixture) Execute(program *execution.Program, earlyCount int) execution.
 		require.NoError(f.t, transaction.GetOutcome().Overwrites.CompareRows())
 		transaction.Restore(transaction.Checkpoint())
 	}
-	require.NoError(f.t, transaction.GetOutcome().Overwrites.VerifyInserts(ctx, f.Session.GetConnection(), nil))
+	require.NoError(f.t, transaction.GetOutcome().Overwrites.VerifyInserts(ctx, f.Session.GetConnection(), f.TestRemoval))
 	return transaction.GetOutcome()
 }
 
