@@ -67,7 +67,7 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 		},
 		{
 			`INSERT INTO jobs (payload) SELECT jsonb_build_object('holder', id) FROM holders WHERE id::text NOT IN (SELECT payload ->> 'holder' FROM jobs)`,
-			`INSERT INTO jobs (payload) VALUES ('{"holder": 0}')`, `UPDATE jobs SET payload = '{"holder": 0}' WHERE id = 12001`,
+			`INSERT INTO jobs (payload) VALUES ('{"holder": 0}')`, `UPDATE jobs SET payload = '{"holder": 0}' WHERE id = (SELECT min(id) FROM jobs WHERE id > 12000)`,
 		},
 		{
 			`DO $$ DECLARE holder uuid; BEGIN FOR holder IN SELECT id FROM holders LOOP
@@ -87,5 +87,39 @@ func TestUnlistedInsertLandsUnlessARowWasRemoved(t *testing.T) {
 			h.execute(`INSERT INTO holders DEFAULT VALUES; ` + customerSQL)
 			h.landWithReason(rehearsed.ID, reason)
 		}
+	}
+}
+
+// No list has the rows of an inheritance child, of a joined table, or of a large table that the file does not read.
+func TestInsertIsRefusedAfterARemovalOutsideItsList(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.waitForSQL("SELECT is_feed_streaming FROM pgland.leader")
+	h.execute(`CREATE TABLE signups (id int PRIMARY KEY);
+		CREATE TABLE coupons (id serial PRIMARY KEY, user_id int); CREATE TABLE old_coupons (PRIMARY KEY (id)) INHERITS (coupons);
+		CREATE TABLE purchases (id serial PRIMARY KEY, user_id int); CREATE TABLE gifts (purchase_id int PRIMARY KEY);
+		CREATE TABLE subscribers (id int PRIMARY KEY, visit_count int); INSERT INTO subscribers SELECT 2 * id FROM generate_series(1, 30000) id;
+		INSERT INTO old_coupons (user_id) VALUES (4); INSERT INTO purchases (user_id) VALUES (4); INSERT INTO gifts VALUES (1)`)
+	for _, test := range []struct{ source, harmlessSQL, removalSQL string }{
+		{
+			`INSERT INTO coupons (user_id) SELECT id FROM signups s WHERE NOT EXISTS (SELECT FROM coupons WHERE user_id = s.id)`,
+			`INSERT INTO old_coupons (user_id) VALUES (0)`, `DELETE FROM old_coupons WHERE user_id = 4`,
+		},
+		{
+			`INSERT INTO purchases (user_id) SELECT id FROM signups s WHERE NOT EXISTS (SELECT FROM purchases p JOIN gifts ON purchase_id = p.id WHERE user_id + 0 = s.id)`,
+			`INSERT INTO gifts VALUES (0)`, `DELETE FROM gifts WHERE purchase_id = 1`,
+		},
+		{`INSERT INTO subscribers SELECT id FROM signups`, `UPDATE subscribers SET visit_count = 1 WHERE id = 4`, `DELETE FROM subscribers WHERE id = 4`},
+	} {
+		source := "-- pgland:drift max 1000\n" + test.source
+		h.execute(`DELETE FROM signups; INSERT INTO signups VALUES (1)`)
+		rehearsed := h.rehearseAfter("", source)
+		h.execute(`INSERT INTO signups VALUES (3); ` + test.harmlessSQL)
+		h.landWithReason(rehearsed.ID, "")
+
+		h.execute(`DELETE FROM signups; INSERT INTO signups VALUES (5)`)
+		rehearsed = h.rehearseAfter("", source)
+		h.execute(`INSERT INTO signups VALUES (4); ` + test.removalSQL)
+		h.landWithReason(rehearsed.ID, model.ReasonOverwrite)
 	}
 }

@@ -30,7 +30,7 @@ My own review then found that it missed a search through a temporary table, by `
 The generated cases found a changed column that only `FILTER` tests. A second tester found `EXCEPT` with `NULL` in a unique key, a subquery that computes the key of `ON CONFLICT`, a status that is tested outside the scan, the `RETURNING` list or trigger of an earlier `UPDATE`, and false refusals of sources in `WITH`, subqueries and loops.
 Each loss was in an exemption by analysis, and none in the comparison.
 
-**Open.** An unconditional insert can restore a key of a large table. Refusing each key that the rehearsal did not insert would refuse plain inserts beside any delete, and a watch of those keys would have to replay
+**Open.** An unconditional insert could restore a key of a large table, until [the next fix](inserts-that-passed-without-evidence.md). Refusing each key that the rehearsal did not insert would refuse plain inserts beside any delete, and a watch of those keys would have to replay
 the feed's history inside the fence. A part of a series cannot tell the deletes of earlier parts from a customer's, so it has no test for rows that it deletes and inserts without a key.
 
 **Cost.** A search without a proven equality refuses unrehearsed inserts after any delete from its rows, and beyond 10,000 rows also after an update or a gap in the feed. Reading 9,900 rows again added about 20 ms to an execution, on a machine with a load average of 150. From 1,000 rows on, the feed is therefore asked first. The evidence format is 7.

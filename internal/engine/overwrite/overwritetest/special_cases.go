@@ -115,6 +115,8 @@ var searchedInsertTemplates = []string{
 	`SELECT execute_item_command($sql$INSERT INTO {table} (id, tier) SELECT n, 0 FROM {ids} WHERE {test}$sql$)`,
 	`DO $$ DECLARE n int; BEGIN FOR n IN SELECT m FROM {ids} (m) LOOP IF {test} THEN INSERT INTO {table} (id, tier) VALUES (n, 0); END IF; END LOOP; END $$`,
 	`WITH missing AS (SELECT n FROM {ids} WHERE {test}) INSERT INTO {table} (id, tier) SELECT n, 0 FROM missing`,
+	// The oracle ignores a negative tier, so this also inserts another row for each id that exists.
+	`INSERT INTO {table} (id, tier) SELECT n, CASE WHEN {test} THEN 0 ELSE -1 END FROM {ids}`,
 }
 
 func drawSearchedInsert(random *rand.Rand, drawn *scenario) string {

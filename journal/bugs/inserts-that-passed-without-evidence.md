@@ -1,0 +1,33 @@
+# Inserts passed without evidence, and restored deleted rows
+
+Found by an independent model tester, after [the previous fix](searches-needed-a-case-for-each-form.md).
+
+| Symptom | The assumption that caused it | Now |
+| --- | --- | --- |
+| The rehearsal inserts a reminder for a user, and that user's deleted coupon returns. So does a row of one partition. | Two inserts are the same if their searched columns are. | All columns are compared. |
+| `max(period) + 1` inserts a deleted period again. | `max()` is no search. | That exemption is deleted. |
+| A row of an inheritance child returns in the parent. A delete in a joined table causes a second row. | A search depends only on the insert's table. | The change feed must show no removal from the others. |
+| The file deactivates ended subscriptions, and subscribes a user whose subscription a customer has ended. | A row is intact if its searched columns are. | If the file can update one of those, all columns that it reads count. |
+| A rebuild with a day in its key restores a row. | One replaced key shows that keys identify all rows. | Keys must match all deletes or all inserts. |
+| An unconditional insert, or one under `EXCEPTION`, restores a key of a large table. | A key that the file did not search for was not deleted. | A list covers only the keys that it has looked up. The four exemptions in `findCoveredRows` are deleted. |
+
+Each assumption let an insert pass by default. An insert now passes only if the rehearsal made it with the same values, or a list or the change feed shows that nothing which could prevent it is gone.
+While writing the tests I found one more: a column counted as a generated key if any of its values equalled one, so a bulk insert's `user_id` was ignored beside a `serial`. Its least value must now be such a key.
+
+**Rejected.**
+
+| Design | Why not |
+| --- | --- |
+| Refuse every unrehearsed insert for which the search could find a row | A ledger row with a running sum never equals the rehearsal's. |
+| Test every table that the file reads for removals | A function that posts to a ledger reads balances, which customers keep updating. |
+| List the rows of joined tables and of inheritance children | The landing would have to capture its own writes to each, to tell them from a customer's. |
+
+**Not covered.** A search in two statements, of which the second reads another table, is not tested for deletes from that table. No row of it returns unless the file also inserts into it, and then its own search applies.
+Under `shadow`, a rebuild whose keys all matched in the rehearsal is not tested again if the landing inserts other keys.
+
+**Cost.** An unrehearsed key in a large table that is neither generated, above the greatest nor under a listed prefix is refused after any delete from that table, or a change of leader. For a key other than the primary one, so it is after any update.
+A file that reads a table now has its plain inserts captured. The evidence format is 8.
+
+CORPUS
+
+**Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_of_other_tables`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.
