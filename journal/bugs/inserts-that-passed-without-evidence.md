@@ -28,6 +28,11 @@ Under `shadow`, a rebuild whose keys all matched in the rehearsal is not tested 
 **Cost.** An unrehearsed key in a large table that is neither generated, above the greatest nor under a listed prefix is refused after any delete from that table, or a change of leader. For a key other than the primary one, so it is after any update.
 A file that reads a table now has its plain inserts captured. The evidence format is 8.
 
-CORPUS
+The corpus was rehearsed without its effects, got 5,000 transactions of each schema's traffic, and was then executed under the rule alone. That is one run of each version, with the same verdicts with a simulated change feed and without any.
+
+| | Before | After |
+| --- | --- | --- |
+| Proposals that pass, of 302 | 293 | 293, the same ones |
+| Total size of the baselines | 121 MB | 127 MB |
 
 **Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_of_other_tables`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.
