@@ -22,13 +22,16 @@ func TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest(t *testing.T) {
 	const customerSQL = `INSERT INTO carts (buyer) VALUES ('customer'); INSERT INTO postings (amount) VALUES (5)`
 	unordered := model.DraftOptions{Unordered: []string{"carts.id", "postings.id"}}
 	for name, script := range map[string]string{
-		"max":               addCart + `INSERT INTO gifts SELECT max(id) FROM carts;`,
-		"a view":            addCart + `INSERT INTO gifts TABLE last_cart;`,
-		"an inequality":     addCart + `INSERT INTO gifts SELECT id FROM carts c WHERE NOT EXISTS (SELECT FROM carts WHERE id > c.id);`,
-		"ALL":               addCart + `INSERT INTO gifts SELECT id FROM carts WHERE id >= ALL (SELECT id FROM carts);`,
-		"an alias":          addCart + `WITH numbers AS (SELECT id AS n FROM carts) INSERT INTO gifts SELECT n FROM numbers a WHERE NOT EXISTS (SELECT FROM numbers b WHERE b.n > a.n);`,
-		"a copy of the key": addCart + `INSERT INTO gifts VALUES (:id); INSERT INTO gifts SELECT max(cart_id) FROM gifts;`,
-		"a trigger":         `INSERT INTO postings (amount) VALUES (100) RETURNING id;`,
+		"max":                           addCart + `INSERT INTO gifts SELECT max(id) FROM carts;`,
+		"a view":                        addCart + `INSERT INTO gifts TABLE last_cart;`,
+		"an inequality":                 addCart + `INSERT INTO gifts SELECT id FROM carts c WHERE NOT EXISTS (SELECT FROM carts WHERE id > c.id);`,
+		"ALL":                           addCart + `INSERT INTO gifts SELECT id FROM carts WHERE id >= ALL (SELECT id FROM carts);`,
+		"an alias":                      addCart + `WITH numbers AS (SELECT id AS n FROM carts) INSERT INTO gifts SELECT n FROM numbers a WHERE NOT EXISTS (SELECT FROM numbers b WHERE b.n > a.n);`,
+		"a copy of the key":             addCart + `INSERT INTO gifts VALUES (:id); INSERT INTO gifts SELECT max(cart_id) FROM gifts;`,
+		"the returned key":              addCart + `UPDATE carts SET total = 0 WHERE id < :id;`,
+		"a read below the returned key": addCart + `SELECT count(*) FROM carts WHERE id < :id \gset` + "\n" + `UPDATE carts SET total = :count WHERE id = :id;`,
+		"a read of the first rows":      addCart + `SELECT id FROM carts ORDER BY id LIMIT 1;`,
+		"a trigger":                     `INSERT INTO postings (amount) VALUES (100) RETURNING id;`,
 	} {
 		f.run(name+" after a customer's insert", func(_ *testing.T, b *testBranch) {
 			b.runPsql(script)
@@ -40,7 +43,8 @@ func TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest(t *testing.T) {
 		})
 	}
 	f.run("writes that use no order of the key", func(t *testing.T, b *testBranch) {
-		b.runPsql(addCart + `INSERT INTO gifts VALUES (:id); UPDATE carts SET total = 1 WHERE id = :id AND buyer > '';`)
+		b.runPsql(addCart + `INSERT INTO gifts VALUES (:id); UPDATE carts SET total = 1 WHERE id = :id AND buyer > '';
+			SELECT buyer FROM carts WHERE id = :id ORDER BY id LIMIT 1; SELECT cart_id FROM gifts WHERE cart_id = :id ORDER BY 1;`)
 		require.Equal(t, model.StateLanded, b.runAfter(customerSQL, unordered).State)
 	})
 	f.run("a declaration", func(t *testing.T, b *testBranch) {

@@ -50,13 +50,17 @@ const (
 )
 
 func (s *Schema) findClockUse(entry *Entry) *clockUse {
+	return s.findClockUseOfTree(entry, parseEntry(entry))
+}
+
+// findClockUseOfTree modifies root, which is the tree of entry.
+func (s *Schema) findClockUseOfTree(entry *Entry, root *pg.Node) *clockUse {
 	use := &clockUse{
 		schema: s, stores: map[clockStore]bool{}, reads: map[columnRead]bool{}, isVisited: map[clockVisit]bool{},
 		readRelations: map[string]bool{}, writtenRelations: map[string]bool{}, clockVariables: map[[2]string]bool{},
 		rowNames: map[string]bool{}, modificationTimes: map[string][]string{},
 		suppliedColumns: map[storedTime]bool{}, copiedReferences: map[*pg.ColumnRef]bool{}, comparedReferences: map[*pg.ColumnRef]bool{},
 	}
-	root := parseEntry(entry)
 	if query := root.GetSelectStmt(); query != nil && !usesSelectList(query) {
 		query.TargetList = removePlainColumns(query.TargetList)
 	}
@@ -114,7 +118,7 @@ func (u *clockUse) markVisit(visit clockVisit) bool {
 // addTree modifies root.
 func (u *clockUse) addTree(root any, scope clockScope) {
 	syntax.Walk(root, func(node any) bool {
-		u.usesOrder = u.usesOrder || usesOrder(node)
+		u.usesOrder = u.usesOrder || usesOrder(node, scope.function == "")
 		return !u.addExpression(node, scope) && !u.addStatement(node, scope)
 	})
 }

@@ -31,8 +31,8 @@ type builder struct {
 	unasserted *unassertedValues
 	// lastWriteNumber is the Number of the last committed write.
 	lastWriteNumber int
-	// analyzedWrites is empty unless the file pins a value. lastOrderingNumbers caches findLastOrderingWrite.
-	analyzedWrites      []analyzedWrite
+	// analyzedStatements is empty unless the file pins a key. lastOrderingNumbers caches findLastOrderingStatement.
+	analyzedStatements  []analyzedStatement
 	lastOrderingNumbers map[*columnDefinition]int
 	steps               []Step
 	text                strings.Builder
@@ -124,8 +124,8 @@ func (b *builder) locateWrites(entries []*Entry) {
 		}
 	}
 	b.generated.locatePins(writes)
-	if len(b.generated.lastPinNumbers) > 0 {
-		b.analyzedWrites = b.generated.schema.analyzeWrites(writes)
+	if len(b.generated.firstPins) > 0 {
+		b.analyzedStatements = b.analyzeStatements(entries)
 		b.lastOrderingNumbers = map[*columnDefinition]int{}
 	}
 	if len(writes) == 0 {

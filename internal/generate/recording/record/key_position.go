@@ -1,7 +1,7 @@
 package record
 
 // A customer can insert a row above a pinned key before the landing, whereas the session's row was the newest.
-// If a write can depend on that, as through max(id), the file asserts that no such row exists.
+// If a statement can depend on that, as through max(id), the file asserts that no such row exists.
 
 import (
 	"fmt"
@@ -14,9 +14,9 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// usesOrder reports whether node can compare two stored values by their order. A comparison with
-// a constant selects rows as any other condition does, and the file asserts their count.
-func usesOrder(node any) bool {
+// usesOrder reports whether node can compare two keys by their order. A constant can be one
+// if mayHaveKeyConstants, which is false for a stored function.
+func usesOrder(node any, mayHaveKeyConstants bool) bool {
 	isInequality := func(names []*pg.Node) bool {
 		_, name := syntax.SplitName(names)
 		return strings.ContainsAny(name, "<>") && !slices.Contains([]string{"<>", "->", "->>", "#>", "#>>"}, name) || strings.Contains(name, "BETWEEN")
@@ -28,21 +28,23 @@ func usesOrder(node any) bool {
 		_, name := syntax.SplitName(node.Funcname)
 		return name == "min" || name == "max"
 	case *pg.MinMaxExpr:
-		return countVariableOperands(node.Args...) > 1
+		return countVariableOperands(mayHaveKeyConstants, node.Args...) > 1
 	case *pg.SubLink:
 		return isInequality(node.OperName)
 	case *pg.A_Expr:
-		return isInequality(node.Name) && countVariableOperands(node.Lexpr, node.Rexpr) > 1
+		return isInequality(node.Name) && countVariableOperands(mayHaveKeyConstants, node.Lexpr, node.Rexpr) > 1
 	}
 	return false
 }
 
-func countVariableOperands(operands ...*pg.Node) (count int) {
+func countVariableOperands(mayHaveKeyConstants bool, operands ...*pg.Node) (count int) {
 	for _, operand := range operands {
 		if syntax.Contains(operand, func(node any) bool {
-			switch node.(type) {
+			switch node := node.(type) {
 			case *pg.ColumnRef, *pg.ParamRef, *pg.FuncCall:
 				return true
+			case *pg.A_Const:
+				return mayHaveKeyConstants && strings.ContainsAny(formatConstant(node), "0123456789")
 			}
 			return false
 		}) {
@@ -52,47 +54,70 @@ func countVariableOperands(operands ...*pg.Node) (count int) {
 	return count
 }
 
-// analyzedWrite is a committed write and what its code can do.
-type analyzedWrite struct {
+// analyzedStatement is a statement of the file and what its code can do.
+type analyzedStatement struct {
 	number int
 	use    *clockUse
 }
 
-func (s *Schema) analyzeWrites(writes []*Entry) (analyzed []analyzedWrite) {
-	for _, entry := range writes {
-		analyzed = append(analyzed, analyzedWrite{entry.Number, s.findClockUse(entry)})
+// analyzeStatements omits the entries on which the author has declared that no write depends.
+func (b *builder) analyzeStatements(entries []*Entry) (analyzed []analyzedStatement) {
+	for _, entry := range entries {
+		root := parseEntry(entry)
+		if root == nil || slices.Contains(b.options.Omit, entry.Number) || !entry.IsCommittedWrite() && b.unasserted.numbers[entry.Number] {
+			continue
+		}
+		if query := root.GetSelectStmt(); query != nil && !entry.IsWrite && !b.generated.selectsRowsByOrder(query) {
+			query.SortClause = nil // The file asserts the order of the result.
+		}
+		analyzed = append(analyzed, analyzedStatement{entry.Number, b.generated.schema.findClockUseOfTree(entry, root)})
 	}
 	return analyzed
 }
 
-// findLastOrderingWrite returns the number of the last write that uses an order and reads a table that can have the keys
+// selectsRowsByOrder reports whether the ORDER BY of query can decide which of several keys it returns.
+func (g *generatedValues) selectsRowsByOrder(query *pg.SelectStmt) bool {
+	if query.LimitCount == nil && query.LimitOffset == nil && query.DistinctClause == nil {
+		return false
+	}
+	return len(query.FromClause) != 1 || !slices.ContainsFunc(syntax.ListConjuncts(query.WhereClause), func(conjunct *pg.Node) bool {
+		comparison := conjunct.GetAExpr()
+		_, operator := syntax.SplitName(comparison.GetName())
+		_, name := syntax.SplitName(comparison.GetLexpr().GetColumnRef().GetFields())
+		column := g.schema.findTable(query.FromClause[0].GetRangeVar()).findColumn(name)
+		return comparison.GetKind() == pg.A_Expr_Kind_AEXPR_OP && operator == "=" && countVariableOperands(false, comparison.Rexpr) == 0 &&
+			column != nil && g.lastPinNumbers[column.Column] > 0
+	})
+}
+
+// findLastOrderingStatement returns the number of the last statement that uses an order and reads a table that can have the keys
 // of column: its own, or one that the session has written since the write firstNumber. It returns 0 if there is none.
-func (b *builder) findLastOrderingWrite(firstNumber int, column *columnDefinition) (lastNumber int) {
+func (b *builder) findLastOrderingStatement(firstNumber int, column *columnDefinition) (lastNumber int) {
 	hasKeys := map[string]bool{}
-	for _, write := range b.analyzedWrites {
-		if write.number < firstNumber {
+	for _, statement := range b.analyzedStatements {
+		if statement.number < firstNumber {
 			continue
 		}
-		if write.number == firstNumber {
-			for _, relation := range write.use.listFamily(column.table) {
+		if statement.number == firstNumber {
+			for _, relation := range statement.use.listFamily(column.table) {
 				hasKeys[relation] = true
 			}
 		}
-		for relation := range write.use.readRelations {
-			if write.use.usesOrder && (relation == anyName || hasKeys[relation] || hasKeys[anyName]) {
-				lastNumber = write.number
+		for relation := range statement.use.readRelations {
+			if statement.use.usesOrder && (relation == anyName || hasKeys[relation] || hasKeys[anyName]) {
+				lastNumber = statement.number
 			}
 		}
-		maps.Copy(hasKeys, write.use.writtenRelations)
+		maps.Copy(hasKeys, statement.use.writtenRelations)
 	}
 	return lastNumber
 }
 
-// isOrderUsedFrom reports whether the write number, which pins a key of column, or a later one can depend on the order of such keys.
+// isOrderUsedFrom reports whether the write number, which pins a key of column, or a later statement can depend on the order of such keys.
 func (b *builder) isOrderUsedFrom(number int, column *columnDefinition) bool {
 	lastNumber, isKnown := b.lastOrderingNumbers[column]
 	if !isKnown {
-		lastNumber = b.findLastOrderingWrite(number, column)
+		lastNumber = b.findLastOrderingStatement(number, column)
 		b.lastOrderingNumbers[column] = lastNumber
 	}
 	return lastNumber >= number
