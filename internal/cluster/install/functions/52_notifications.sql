@@ -16,7 +16,8 @@ BEGIN
 END $$;
 
 CREATE TRIGGER notify_approval AFTER UPDATE OF version ON pgland.proposals FOR EACH ROW
-  WHEN (NEW.state = 'rehearsed' AND NEW.series_id IS NULL) EXECUTE FUNCTION pgland.add_notification_event();
+  WHEN (NEW.series_id IS NULL AND (NEW.state = 'rehearsed' OR NEW.strategy = 'series' AND NEW.state IN ('sealing', 'landing') AND NEW.held_since IS NOT NULL))
+  EXECUTE FUNCTION pgland.add_notification_event();
 CREATE TRIGGER notify_verdict AFTER UPDATE OF confirmed ON pgland.verdicts FOR EACH ROW
   WHEN (NEW.confirmed AND NOT OLD.confirmed) EXECUTE FUNCTION pgland.add_notification_event();
 CREATE TRIGGER notify_doubt AFTER UPDATE OF state ON pgland.effects FOR EACH ROW
@@ -27,15 +28,22 @@ CREATE OR REPLACE FUNCTION pgland.describe_notification(kind text, proposal text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   approval jsonb;
+  is_started boolean;
 BEGIN
   IF kind = 'awaiting_approval' THEN
-    SELECT pgland.get_approval(id) INTO approval FROM pgland.proposals JOIN pgland.rehearsals ON proposal_id = id AND number = 1 AND confirmed
-      WHERE id = proposal AND state = 'rehearsed';
+    SELECT pgland.get_approval(id), state <> 'rehearsed' INTO approval, is_started
+      FROM pgland.proposals JOIN pgland.rehearsals ON proposal_id = id AND number = 1 AND confirmed
+      WHERE id = proposal AND (state = 'rehearsed' OR pgland.is_started_without_approvers(id, state, strategy));
     IF approval ->> 'state' IS DISTINCT FROM 'pending' THEN
       RETURN NULL;
     END IF;
     -- Each approval that lapses is announced again.
     occurrence := ':' || ((SELECT count(*) FROM pgland.approvals WHERE proposal_id = proposal) - (SELECT count(*) FROM pgland.list_valid_approvals(proposal)));
+    -- So is each set of requirements that holds a started series or migration.
+    IF is_started THEN
+      SELECT occurrence || ':' || left(encode(sha256(textsend(jsonb_agg(jsonb_build_array(name, approver_count, group_name) ORDER BY name)::text)), 'hex'), 8)
+        INTO occurrence FROM pgland.list_matching_requirements(proposal);
+    END IF;
   END IF;
   RETURN (
     SELECT jsonb_build_object(
