@@ -74,7 +74,7 @@ func TestSeriesStopsAtAKeyThatMovesWithoutALeader(t *testing.T) {
 	}
 }
 
-// This is expected to fail: the digest of the remaining keys is unchanged.
+// The table has the same keys afterwards, so only the WAL shows the exchange.
 func TestSeriesStopsAtKeysThatAreExchangedWithoutALeader(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
@@ -84,13 +84,34 @@ func TestSeriesStopsAtKeysThatAreExchangedWithoutALeader(t *testing.T) {
 	h.requestLandingUntilFailpoint(id)
 	h.execute(`UPDATE wallets SET id = 0 WHERE id = 20; UPDATE wallets SET id = 20 WHERE id = 3000; UPDATE wallets SET id = 3000 WHERE id = 0`)
 	h.startServer(h.Servers[0])
-	proposal, err := h.api.Land(h.ctx, id, nil)
-	require.NoError(t, err)
-	if proposal.State == model.StateLanded {
-		require.EqualValues(t, 2, h.queryInteger("SELECT points FROM wallets WHERE id = 3000"))
-		t.Skip("expected failure: the series has changed the moved row twice")
+	require.Contains(t, h.landWithReason(id, model.ReasonDrift).Verdict.Refusal.Message, "changed a key of public.wallets")
+	require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points > 1"))
+}
+
+// The writes commit on the old primary's timeline, while no server runs.
+func TestSeriesExaminesTheMissedCommitsAfterAFailover(t *testing.T) {
+	t.Parallel()
+	for customerSQL, expectedReason := range map[string]model.Reason{
+		`DELETE FROM wallets WHERE id = 3000; COMMIT; INSERT INTO wallets VALUES (3001); COMMIT; UPDATE wallets SET status = 'open'`:     "",
+		`UPDATE wallets SET id = 0 WHERE id = 20; UPDATE wallets SET id = 20 WHERE id = 3000; UPDATE wallets SET id = 3000 WHERE id = 0`: model.ReasonDrift,
+	} {
+		t.Run(string(expectedReason), func(t *testing.T) {
+			h := newHarness(t)
+			h.execute(`CREATE TABLE wallets (id int PRIMARY KEY, points int NOT NULL DEFAULT 0, status text); INSERT INTO wallets SELECT 2 * generate_series(1, 2000)`)
+			id := h.rehearseAfter("", pointSource).ID
+			h.restartServer("landing_after_commit=kill")
+			h.requestLandingUntilFailpoint(id)
+			h.execute(customerSQL)
+			h.execute(`SELECT pg_switch_wal(); COMMIT; UPDATE wallets SET status = 'open' WHERE id = 2`)
+			require.NoError(t, h.Nodes[0].Kill(h.ctx))
+			_, err := h.Failover(h.ctx)
+			require.NoError(t, err)
+			h.database.Reset()
+			h.startServer(h.Servers[0])
+			h.landWithReason(id, expectedReason)
+			require.Zero(t, h.queryInteger("SELECT count(*) FROM wallets WHERE points > 1 OR points = 0 AND $1", expectedReason == ""))
+		})
 	}
-	require.Equal(t, model.ReasonDrift, proposal.Reason)
 }
 
 func TestSeriesIsRefusedIfItsQueryForKeysFails(t *testing.T) {

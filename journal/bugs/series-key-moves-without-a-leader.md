@@ -21,8 +21,8 @@ An exchange of two keys during an interruption is still not seen, and a series t
 
 **Tests.** `TestSeriesStopsAtAKeyThatMovesWithoutALeader` and `TestSeriesStopsAtAKeyThatMovesAcrossItsLandedRange` in test.
 
-## What stored evidence cannot show (open)
+## What stored evidence cannot show
 
 A stored list has since replaced the digest. Neither it nor a record of the written rows can find an exchange of keys during an interruption: the table afterwards equals that of two updates of the other columns, which must not stop a series.
-A stop whenever both sides of the cursor were written is sound, and would end every series under traffic at each restart. Hashes of the rows' other columns miss an exchange that also sets a value, and match unrelated rows of a narrow table. Only the missed WAL or a trigger has the answer, and neither was built.
+A stop whenever both sides of the cursor were written is sound, and would end every series under traffic at each restart. Hashes of the rows' other columns miss an exchange that also sets a value, and match unrelated rows of a narrow table. Only the missed WAL or a trigger has the answer, and [the WAL is now read](series-keys-exchanged-without-a-leader.md).
 A delete and a later insert under another key likewise equal an unrelated delete and a new row. A second unique key could identify the row in both cases, which is still to try.

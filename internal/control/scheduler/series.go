@@ -33,11 +33,17 @@ type seriesJob struct {
 	// parts is the argument from which the last step was found.
 	parts []series.Part
 	// failingSince is the time of the first of the consecutive queries for keys that have failed, or zero.
-	failingSince time.Time
-	rowsSavedAt  time.Time
+	failingSince    time.Time
+	rowsSavedAt     time.Time
+	positionSavedAt time.Time
 }
 
-const rowSaveInterval = 400 * time.Millisecond
+const (
+	rowSaveInterval      = 400 * time.Millisecond
+	positionSaveInterval = 5 * time.Second
+	// positionSaveTimeout limits the wait for a feed that lags. The series then keeps its earlier position.
+	positionSaveTimeout = time.Second
+)
 
 // dispatchLanding works on a claimed proposal, which may be a series.
 func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
@@ -216,13 +222,20 @@ func (j *seriesJob) verifyLandedKeys(landed series.Part) error {
 	return err
 }
 
-// saveRowChanges stores the delivered changes at most once in rowSaveInterval.
+// saveRowChanges stores the delivered changes at most once in rowSaveInterval, and the feed's position once in positionSaveInterval.
 func (j *seriesJob) saveRowChanges(ctx context.Context) error {
 	if time.Since(j.rowsSavedAt) < rowSaveInterval {
 		return nil
 	}
 	j.rowsSavedAt = time.Now()
-	err := j.getMoveGuard(j.ProposalID).SaveRowChanges(ctx)
+	guard := j.getMoveGuard(j.ProposalID)
+	if time.Since(j.positionSavedAt) >= positionSaveInterval {
+		j.positionSavedAt = time.Now()
+		saveContext, cancel := context.WithTimeout(ctx, positionSaveTimeout)
+		_ = guard.SaveFeedPosition(saveContext, j.Pool) // The next call completes or reports a failed append.
+		cancel()
+	}
+	err := guard.SaveRowChanges(ctx)
 	if errors.Is(err, changefeed.ErrNotStreaming) {
 		return nil
 	}

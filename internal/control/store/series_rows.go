@@ -23,6 +23,9 @@ func (s *Store) GetSeriesRows(seriesID string) *SeriesRows {
 	return &SeriesRows{store: s, seriesID: seriesID}
 }
 
+// GetSeriesID returns the ID of the series that has the log.
+func (r *SeriesRows) GetSeriesID() string { return r.seriesID }
+
 // GetLastNumber returns the number of the last record, or 0.
 func (r *SeriesRows) GetLastNumber(ctx context.Context) (number int64, err error) {
 	err = r.store.pool.QueryRow(ctx, `SELECT coalesce(max(number), 0) FROM pgland.series_rows WHERE series_id = $1`, r.seriesID).Scan(&number)

@@ -69,6 +69,8 @@ type MoveWatch struct {
 	lacksRowChange bool
 	// verifiedCoverage is the one during which CloseGap has last succeeded.
 	verifiedCoverage *coverage
+	// summaryCount counts the writes that the feed has delivered without their rows, to a source with an Identity. Each opens a gap.
+	summaryCount int
 }
 
 // tableWatch is the state of a [MoveWatch] for one source.
@@ -135,6 +137,7 @@ func (w *MoveWatch) CloseGap(ctx context.Context, querier catalog.Querier, verif
 	x := w.index
 	x.mutex.Lock()
 	current := x.coverage
+	summaryCount := w.summaryCount
 	w.verifiedCoverage = nil
 	w.rowChanges = nil
 	w.lacksRowChange = false
@@ -151,8 +154,19 @@ func (w *MoveWatch) CloseGap(ctx context.Context, querier catalog.Querier, verif
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	w.verifiedCoverage = current
+	if w.summaryCount == summaryCount {
+		w.verifiedCoverage = current
+	}
 	return nil
+}
+
+// WaitForFeed returns once the feed has delivered every earlier commit.
+func (w *MoveWatch) WaitForFeed(ctx context.Context) error {
+	w.index.mutex.Lock()
+	feed := w.index.feed
+	w.index.mutex.Unlock()
+	_, err := feed.Sync(ctx)
+	return err
 }
 
 // TakeRowChanges removes the delivered row changes from w. isComplete is false if one of a source with LacksOldKey is missing,
@@ -171,10 +185,7 @@ func (w *MoveWatch) TakeRowChanges() (changes []RowChange, isComplete bool) {
 // unknownTable is set once a commit has written rows whose keys w lacks. Until the next call, w ignores the transaction with ignoredID.
 func (w *MoveWatch) TakeMoves(ctx context.Context, ignoredID uint64) (moves []KeyMove, unknownTable string, err error) {
 	x := w.index
-	x.mutex.Lock()
-	feed := x.feed
-	x.mutex.Unlock()
-	_, err = feed.Sync(ctx)
+	err = w.WaitForFeed(ctx)
 	if err != nil && !errors.Is(err, changefeed.ErrNotStreaming) {
 		return nil, "", err
 	}
@@ -222,6 +233,9 @@ func (w *MoveWatch) applyChange(commit transaction, change *changefeed.Change) {
 		case table.source.LacksOldKey && isLeaf && change.Relation != nil: // A later commit can move a row that the ignored one inserts.
 			table.addRowWithKey(commit, change)
 		case commit.id == w.ignoredID, table.source.LacksOldKey && change.IsDeleteOnly:
+		case change.Operation == changefeed.OperationKeyless && !change.IsDeleteOnly && table.source.Identity != nil:
+			w.summaryCount++
+			w.verifiedCoverage = nil
 		case table.source.LacksOldKey:
 			w.lacksRowChange = true
 		default:

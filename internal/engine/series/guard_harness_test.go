@@ -47,6 +47,13 @@ type guardFixture struct {
 func newGuardFixture(t *testing.T, schemaSQL string) *guardFixture {
 	t.Helper()
 	database := installtest.NewDatabase(t, schemaSQL)
+	// Other tests write WAL and force checkpoints while no feed has a slot.
+	pgtest.Execute(t, database.Connect(t), `SELECT pg_create_physical_replication_slot(current_database(), true, true)`)
+	return connectGuardFixture(t, database)
+}
+
+func connectGuardFixture(t *testing.T, database *installtest.Database) *guardFixture {
+	t.Helper()
 	logger := slog.New(slog.DiscardHandler)
 	pool, err := primary.Connect(t.Context(), database.ServiceURL, logger)
 	require.NoError(t, err)

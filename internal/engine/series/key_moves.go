@@ -38,7 +38,7 @@ type MoveGuard struct {
 	end atomic.Pointer[[]string]
 	// needsScan is true while the parent maps can lack a write, or a listed table can have been altered.
 	needsScan atomic.Bool
-	// verificationMutex is held during VerifyRows, and precedes mutex.
+	// verificationMutex is held during VerifyRows and SaveFeedPosition, and precedes mutex.
 	verificationMutex sync.Mutex
 
 	mutex sync.Mutex
@@ -186,7 +186,31 @@ func (g *MoveGuard) VerifyLandedRange(landed KeyRange) error {
 
 // SaveRowChanges stores the delivered changes between parts. It stores none while a move has not been judged,
 // because only a part knows the cursor for certain.
-func (g *MoveGuard) SaveRowChanges(ctx context.Context) error {
+func (g *MoveGuard) SaveRowChanges(ctx context.Context) error { return g.saveJudgedChanges(ctx, nil) }
+
+// SaveFeedPosition is [MoveGuard.SaveRowChanges] for all earlier commits, which a later interruption then does not examine again.
+// service is a session of the service role.
+func (g *MoveGuard) SaveFeedPosition(ctx context.Context, service catalog.Querier) error {
+	g.verificationMutex.Lock()
+	defer g.verificationMutex.Unlock()
+	g.mutex.Lock()
+	lists := g.lists
+	g.mutex.Unlock()
+	if lists == nil {
+		return nil
+	}
+	position, err := readFeedPosition(ctx, service, lists.definitions)
+	if err == nil {
+		err = g.watch.WaitForFeed(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return g.saveJudgedChanges(ctx, position)
+}
+
+// saveJudgedChanges also stores position, unless that is nil.
+func (g *MoveGuard) saveJudgedChanges(ctx context.Context, position *feedPosition) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.applyRowChanges()
@@ -194,6 +218,9 @@ func (g *MoveGuard) SaveRowChanges(ctx context.Context) error {
 	_, isComplete := g.watch.GetCoverage()
 	if g.lists == nil || !isComplete || len(moves)+len(g.parentMoves) > 0 || unknownTable != "" || g.harmfulMove != nil {
 		return nil
+	}
+	if !g.needsScan.Load() {
+		g.lists.unsavedPosition = position
 	}
 	return g.saveRowChanges(ctx)
 }
@@ -258,7 +285,7 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(columns, g.harmfulMove.Old), rowlog.FormatKey(columns, g.harmfulMove.New))
 		}
 	case unknownTable == current.Key.Table:
-		refusal.Message = "someone has truncated " + current.Key.Table + ", or written more of its rows than pgland can examine for changed keys"
+		refusal.Message = "someone has truncated " + current.Key.Table + ", or changed more of its keys than pgland can examine"
 	case unknownTable != "":
 		refusal.Table = unknownTable
 		refusal.Message = fmt.Sprintf("someone has written rows of %s whose earlier reference to %s pgland cannot determine", unknownTable, current.Key.Table)

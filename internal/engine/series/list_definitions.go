@@ -225,7 +225,7 @@ func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Qu
 		isConverted := storage.Files != definition.Storage.Files && storage.Columns != definition.Storage.Columns
 		table := d.findListedTable(definition)
 		if signature != definition.Signature || isConverted ||
-			definition.Kind == listParents && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
+			(definition.Kind == listKeys || definition.Kind == listParents) && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
 			return &model.Refusal{Reason: model.ReasonUnsupported, Table: definition.Table, Message: definition.describeAlteration()}
 		}
 	}

@@ -30,6 +30,7 @@ const (
 
 // RowLog is the part of *store.SeriesRows that a [MoveGuard] uses.
 type RowLog interface {
+	GetSeriesID() string
 	GetLastNumber(ctx context.Context) (int64, error)
 	AppendRecord(ctx context.Context, number int64, kind string, content []byte) error
 	ReadRecords(ctx context.Context, kind string, firstNumber int64, read func(content []byte) error) error
@@ -48,6 +49,8 @@ type listRecord struct {
 	FirstNumber int64
 
 	Changes []listChange
+	// Position can be nil. It follows the changes of this record and of the earlier ones.
+	Position *feedPosition
 }
 
 // listChange is the new state of one row in the lists of Table.
@@ -70,6 +73,9 @@ type rowLists struct {
 	// parentMaps is by table, for the kind listParents.
 	parentMaps     map[string]*parentMap
 	unsavedChanges []listChange
+	// position is the last stored one at the start of a verification. unsavedPosition, which can be nil, follows unsavedChanges.
+	position        *feedPosition
+	unsavedPosition *feedPosition
 	// pendingRecord has changes whose append had an unknown outcome, or is nil.
 	pendingRecord []byte
 }
@@ -84,6 +90,7 @@ func openRowLists(ctx context.Context, log RowLog) (lists *rowLists, err error) 
 	if err == nil {
 		err = lists.readRecords(ctx, recordHeader, func(header listRecord) error {
 			lists.firstNumber = header.FirstNumber
+			lists.position = header.Position
 			lists.setDefinitions(header.Definitions)
 			return nil
 		})
@@ -156,8 +163,8 @@ func (l *rowLists) readRecords(ctx context.Context, kind string, read func(listR
 	})
 }
 
-// storeRows lists the present rows of each table, and then appends the header.
-func (l *rowLists) storeRows(ctx context.Context, connection *pgx.Conn) error {
+// storeRows lists the present rows of each table, and then appends the header. position precedes the call.
+func (l *rowLists) storeRows(ctx context.Context, connection *pgx.Conn, position *feedPosition) error {
 	l.firstNumber = l.lastNumber + 1
 	for index, definition := range l.definitions {
 		if definition.Kind == listNothing {
@@ -176,7 +183,7 @@ func (l *rowLists) storeRows(ctx context.Context, connection *pgx.Conn) error {
 	for _, parents := range l.parentMaps {
 		parents.sortEntries()
 	}
-	return l.appendRecord(ctx, recordHeader, listRecord{Definitions: l.definitions, FirstNumber: l.firstNumber})
+	return l.appendRecord(ctx, recordHeader, listRecord{Definitions: l.definitions, FirstNumber: l.firstNumber, Position: position})
 }
 
 // applyChange returns the move, if any, that change makes in a table with a parent map.
@@ -242,10 +249,15 @@ func (l *rowLists) setParent(table, identity, key string) []seal.KeyMove {
 
 // saveChanges can be called again after an error, and continues where it has failed.
 func (l *rowLists) saveChanges(ctx context.Context) (err error) {
-	for l.pendingRecord != nil || len(l.unsavedChanges) > 0 {
+	for l.pendingRecord != nil || len(l.unsavedChanges) > 0 || l.unsavedPosition != nil {
 		if l.pendingRecord == nil {
 			count := min(len(l.unsavedChanges), chunkRowCount)
-			content, err := l.encodeRecord(listRecord{Changes: l.unsavedChanges[:count]})
+			record := listRecord{Changes: l.unsavedChanges[:count]}
+			if count == len(l.unsavedChanges) {
+				record.Position = l.unsavedPosition
+				l.unsavedPosition = nil
+			}
+			content, err := l.encodeRecord(record)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package series
 // This file compares the tables with the lists of row_lists.go, after the change feed has missed commits or rows.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,17 +14,17 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/cluster/changefeed"
+	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/control/store"
 	"github.com/pgland/pgland/internal/engine/seal"
-	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
 )
 
 // VerifyRows stores the row lists, or compares them with the tables, so that parts can commit. It returns changefeed.ErrNotStreaming
-// if it must be repeated, or a *model.Refusal. service is a session of the service role, and connection one of the proposal's role
+// if it must be repeated, or a *model.Refusal. connection is a session of the proposal's role
 // outside a transaction. parts is the argument of [FindNextStep].
-func (g *MoveGuard) VerifyRows(ctx context.Context, service catalog.Querier, connection *pgx.Conn, division *Division, parts []Part) error {
+func (g *MoveGuard) VerifyRows(ctx context.Context, service *primary.Pool, connection *pgx.Conn, division *Division, parts []Part) error {
 	g.verificationMutex.Lock()
 	defer g.verificationMutex.Unlock()
 	g.mutex.Lock()
@@ -88,9 +89,11 @@ type verification struct {
 	remaining  KeyRange
 	lists      *rowLists
 	moves      []seal.KeyMove
+	// differingTables are those of the kind listKeys whose remaining keys differ from their list.
+	differingTables []string
 }
 
-func (v *verification) closeGap(ctx context.Context, service catalog.Querier, parts []Part) (err error) {
+func (v *verification) closeGap(ctx context.Context, service *primary.Pool, parts []Part) (err error) {
 	if v.remaining.Upper != nil {
 		err = v.remaining.Key.VerifySignature(ctx, v.connection)
 	}
@@ -115,14 +118,22 @@ func (v *verification) closeGap(ctx context.Context, service catalog.Querier, pa
 		if err != nil {
 			return err
 		}
+		position, err := readFeedPosition(ctx, service, v.lists.definitions)
+		if err != nil {
+			return err
+		}
 		if isStored {
-			return v.compareLists(ctx)
+			err = v.compareLists(ctx)
+			if err != nil {
+				return err
+			}
+			return v.verifyMissedCommits(ctx, service, position)
 		}
 		err = v.verifyKeyDigest(ctx, v.connection, parts)
 		if err != nil {
 			return err
 		}
-		return v.lists.storeRows(ctx, v.connection)
+		return v.lists.storeRows(ctx, v.connection, position)
 	})
 }
 
@@ -136,6 +147,7 @@ func (v *verification) compareLists(ctx context.Context) error {
 		comparisons[index] = &keyComparison{verification: v, definition: definition, isPresent: map[string]bool{}}
 	}
 	err := v.lists.readRecords(ctx, recordChanges, func(record listRecord) error {
+		v.lists.position = cmp.Or(record.Position, v.lists.position)
 		for _, change := range record.Changes {
 			if parents := v.lists.parentMaps[change.Table]; parents != nil {
 				parents.setKey(change.Identity, change.Key)
@@ -266,7 +278,7 @@ func (c *keyComparison) compareChunk(ctx context.Context, stored rowChunk) error
 			delete(expected, identity)
 			delete(c.isPresent, identity)
 		}
-		return c.requireOutsideRemainingRange(ctx, added)
+		return c.recordDifferences(ctx, added, false)
 	})
 	if err != nil {
 		return err
@@ -280,7 +292,7 @@ func (c *keyComparison) compareChunk(ctx context.Context, stored rowChunk) error
 			}
 		}
 	}
-	return c.requireOutsideRemainingRange(ctx, removed)
+	return c.recordDifferences(ctx, removed, true)
 }
 
 func (c *keyComparison) hasLanded(key []string) bool {
@@ -291,26 +303,33 @@ func (c *keyComparison) hasLanded(key []string) bool {
 	return isKnown && result <= 0
 }
 
-// requireOutsideRemainingRange returns a *model.Refusal if one of identities has a key that has not landed.
-func (c *keyComparison) requireOutsideRemainingRange(ctx context.Context, identities []string) (err error) {
+// recordDifferences takes the rows that were added or removed. If one has a key that has not landed, it
+// adds the table to differingTables, or returns a *model.Refusal for the kind listVersions.
+func (c *keyComparison) recordDifferences(ctx context.Context, identities []string, isRemoved bool) error {
 	var candidateKeys [][]string
-	hasRemainingKey := false
 	for _, identity := range identities {
 		key := c.definition.getKey(identity)
 		result, isKnown := c.order.compareKeys(key, c.remaining.Upper)
-		if !c.hasLanded(key) && (!isKnown || result <= 0) {
-			candidateKeys = append(candidateKeys, key)
+		if c.hasLanded(key) || isKnown && result > 0 {
+			continue
+		}
+		candidateKeys = append(candidateKeys, key)
+		if c.definition.Kind == listKeys {
+			c.lists.unsavedChanges = append(c.lists.unsavedChanges, listChange{Table: c.definition.Table, Identity: identity, IsRemoved: isRemoved})
 		}
 	}
 	for keys := range slices.Chunk(candidateKeys, chunkRowCount) {
-		hasRemainingKey, err = c.containsRemainingKey(ctx, keys)
-		if err != nil {
-			return err
+		if slices.Contains(c.differingTables, c.definition.Table) {
+			break
 		}
-		if hasRemainingKey && c.definition.Kind == listVersions {
+		hasRemainingKey, err := c.containsRemainingKey(ctx, keys)
+		switch {
+		case err != nil:
+			return err
+		case hasRemainingKey && c.definition.Kind == listVersions:
 			return newInterruptionRefusal(c.remaining, "someone has written remaining rows of "+c.definition.Table+", which pgland cannot identify")
-		} else if hasRemainingKey {
-			return newInterruptionRefusal(c.remaining, "someone has meanwhile added or removed remaining keys of "+c.definition.Table)
+		case hasRemainingKey:
+			c.differingTables = append(c.differingTables, c.definition.Table)
 		}
 	}
 	return nil
@@ -352,6 +371,6 @@ func newInterruptionRefusal(remaining KeyRange, cause string) *model.Refusal {
 	}
 	return &model.Refusal{
 		Reason: model.ReasonDrift, Table: remaining.Key.Table, Hint: hint,
-		Message: "the change feed was interrupted, and " + cause + ", so a changed key could make the series change a row twice or miss it",
+		Message: "the change feed was interrupted or had a transaction that is too large for it, and " + cause + ", so a changed key could make the series change a row twice or miss it",
 	}
 }

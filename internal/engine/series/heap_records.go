@@ -1,0 +1,209 @@
+package series
+
+// This file counts the writes to the listed tables in WAL records (heapam_xlog.h of PostgreSQL 17 and 18).
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/pgland/pgland/internal/branch/wal"
+)
+
+const (
+	managerHeap2 = 9
+	managerHeap  = 10
+
+	heapOperationMask = 0x70
+	heapInsert        = 0x00
+	heapDelete        = 0x10
+	// heapUpdate is not HOT. A HOT update changes no indexed column.
+	heapUpdate       = 0x20
+	heapTruncate     = 0x30
+	heap2MultiInsert = 0x50
+
+	// heapFlagsOffset locates the flags of an update or a delete.
+	heapFlagsOffset     = 7
+	updateHasOldTuple   = 1 << 2
+	updateHasOldKey     = 1 << 3
+	deleteIsSpeculative = 1 << 3
+	deleteHeaderSize    = 8
+	updateHeaderSize    = 14
+	truncateHeaderSize  = 12
+
+	// A logged tuple has loggedHeaderSize bytes instead of the first tupleHeaderSize.
+	loggedHeaderSize = 5
+	tupleHeaderSize  = 23
+
+	// maxDeletedIdentityCount limits the memory for one transaction.
+	maxDeletedIdentityCount = 100_000
+)
+
+// leafLayout describes a leaf of a listed table, and its columns up to the last one of the list's Identity.
+type leafLayout struct {
+	Table       string
+	OID         uint32
+	DatabaseOID uint32
+	FileNode    uint32
+	// Lengths has each attlen, and Alignments each attalign in bytes.
+	Lengths    []int
+	Alignments []int
+	IsIdentity []bool
+}
+
+// tableTransaction names a listed table, and the 32-bit ID of a top-level transaction.
+type tableTransaction struct {
+	table         string
+	transactionID uint32
+}
+
+// writeCounts includes the writes of subtransactions that were rolled back.
+type writeCounts struct {
+	// reinsertCount counts the inserts that can have the identity of an earlier delete.
+	reinsertCount int
+	// deletedIdentities is nil without a delete, and if it lacks one.
+	deletedIdentities map[string]bool
+	insertCount       int
+	deleteCount       int
+	hasKeyUpdate      bool
+	hasTruncation     bool
+}
+
+func (w *writeCounts) addDelete(identity []byte) {
+	if w.deleteCount == 0 {
+		w.deletedIdentities = map[string]bool{}
+	}
+	w.deleteCount++
+	if identity == nil || w.deleteCount > maxDeletedIdentityCount {
+		w.deletedIdentities = nil
+	}
+	if w.deletedIdentities != nil {
+		w.deletedIdentities[string(identity)] = true
+	}
+}
+
+// addInserts takes a nil identity if that is not known.
+func (w *writeCounts) addInserts(rowCount int, identity []byte) {
+	w.insertCount += rowCount
+	if w.deleteCount > 0 && (identity == nil || w.deletedIdentities == nil || w.deletedIdentities[string(identity)]) {
+		w.reinsertCount += rowCount
+	}
+}
+
+// writeCounter takes the records of the WAL in their order.
+type writeCounter struct {
+	leavesByFileNode map[uint32]leafLayout
+	// topTransactionIDs is by the ID of a subtransaction.
+	topTransactionIDs map[uint32]uint32
+	counts            map[tableTransaction]writeCounts
+}
+
+func (c *writeCounter) addRecord(record wal.Record) {
+	if record.TopTransactionID != 0 {
+		c.topTransactionIDs[record.TransactionID] = record.TopTransactionID
+	}
+	operation := record.Info & heapOperationMask
+	if record.Manager == managerHeap && operation == heapTruncate {
+		c.addTruncation(record)
+		return
+	}
+	leaf, isListed := c.leavesByFileNode[record.FileNode]
+	if !isListed || record.DatabaseOID != leaf.DatabaseOID {
+		return
+	}
+	key := c.getCountKey(leaf, record)
+	counts := c.counts[key]
+	switch {
+	case record.Manager == managerHeap2 && operation == heap2MultiInsert:
+		counts.addInserts(int(binary.NativeEndian.Uint16(record.MainData[2:])), nil)
+	case record.Manager != managerHeap:
+		return
+	case operation == heapInsert:
+		counts.addInserts(1, leaf.readIdentity(record.BlockData))
+	case operation == heapDelete && record.MainData[heapFlagsOffset]&deleteIsSpeculative == 0:
+		counts.addDelete(leaf.readIdentity(record.MainData[deleteHeaderSize:]))
+	case operation == heapUpdate && leaf.isKeyUpdate(record):
+		counts.hasKeyUpdate = true
+	default:
+		return
+	}
+	c.counts[key] = counts
+}
+
+func (c *writeCounter) getCountKey(leaf leafLayout, record wal.Record) tableTransaction {
+	transactionID, isSubtransaction := c.topTransactionIDs[record.TransactionID]
+	if !isSubtransaction {
+		transactionID = record.TransactionID
+	}
+	return tableTransaction{table: leaf.Table, transactionID: transactionID}
+}
+
+func (c *writeCounter) addTruncation(record wal.Record) {
+	for oid := range slices.Chunk(record.MainData[truncateHeaderSize:], 4) {
+		for _, leaf := range c.leavesByFileNode {
+			if leaf.DatabaseOID == binary.NativeEndian.Uint32(record.MainData) && leaf.OID == binary.NativeEndian.Uint32(oid) {
+				key := c.getCountKey(leaf, record)
+				counts := c.counts[key]
+				counts.hasTruncation = true
+				c.counts[key] = counts
+			}
+		}
+	}
+}
+
+// isKeyUpdate relies on wal_level = logical: an update has the old key if that has changed, and always the old tuple under REPLICA IDENTITY FULL.
+func (l leafLayout) isKeyUpdate(update wal.Record) bool {
+	flags := update.MainData[heapFlagsOffset]
+	if flags&updateHasOldTuple == 0 {
+		return flags&updateHasOldKey != 0
+	}
+	oldIdentity := l.readIdentity(update.MainData[updateHeaderSize:])
+	return oldIdentity == nil || !bytes.Equal(oldIdentity, l.readIdentity(update.BlockData))
+}
+
+// readIdentity returns the stored bytes of the identity's columns in a logged tuple, or nil if that does not fit l.
+func (l leafLayout) readIdentity(tuple []byte) (identity []byte) {
+	const attributeCountMask, hasNullsFlag = 0x07ff, 1
+	if len(tuple) < loggedHeaderSize || int(binary.NativeEndian.Uint16(tuple)&attributeCountMask) < len(l.Lengths) {
+		return nil
+	}
+	hasNulls := binary.NativeEndian.Uint16(tuple[2:])&hasNullsFlag != 0
+	data := tuple[loggedHeaderSize+int(tuple[4])-tupleHeaderSize:]
+	offset := 0
+	for index, length := range l.Lengths {
+		if hasNulls && tuple[loggedHeaderSize+index/8]&(1<<(index%8)) == 0 {
+			continue
+		}
+		// A value with a header of one byte has no padding, whose bytes are zero.
+		if length > 0 || offset < len(data) && data[offset] == 0 {
+			offset += -offset & (l.Alignments[index] - 1)
+		}
+		if length < 0 {
+			length = readVariableLength(data[min(offset, len(data)):])
+		}
+		if length <= 0 || offset+length > len(data) {
+			return nil
+		}
+		if l.IsIdentity[index] {
+			identity = append(identity, data[offset:offset+length]...)
+		}
+		offset += length
+	}
+	return identity
+}
+
+// readVariableLength returns the size of the little-endian varlena with which data begins, or 0.
+func readVariableLength(data []byte) int {
+	const toastPointerHeader, toastPointerSize = 0x01, 18
+	switch {
+	case len(data) == 0:
+		return 0
+	case data[0] == toastPointerHeader:
+		return toastPointerSize
+	case data[0]&1 != 0:
+		return int(data[0] >> 1)
+	case len(data) < 4:
+		return 0
+	}
+	return int(binary.LittleEndian.Uint32(data) >> 2)
+}
