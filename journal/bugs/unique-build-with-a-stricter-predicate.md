@@ -12,3 +12,9 @@ That also lands an index with an equal predicate, and a constraint that replaces
 **Cost.** That fence takes `ACCESS EXCLUSIVE`, where the rename of an index took no lock on the table. The time was not measured.
 
 **Tests.** `TestImpliedUniqueBuildFailsNoUpsert` and `TestImpliedUniqueIndexEqualsThatOfPsql` in internal/engine/migration.
+
+## The fence waited for readers
+
+An independent model tester found that this fix refused the index with `contention` beside overlapping reads of a second, which psql lands.
+The fence now takes `SHARE ROW EXCLUSIVE`. Only a write in progress is harmed by the change of `indisunique`, and a later statement of the step that needs more still takes its lock first.
+`TestImpliedUniqueIndexLandsBesideAnOpenReader` shows it.

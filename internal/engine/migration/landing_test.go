@@ -334,6 +334,18 @@ func TestImpliedUniqueBuildFailsNoUpsert(t *testing.T) {
 	}
 }
 
+func TestImpliedUniqueIndexLandsBesideAnOpenReader(t *testing.T) {
+	f := newFixture(t)
+	f.lander.ContentionTimeout = 10 * time.Second
+	f.runPsqlOnBoth(`CREATE UNIQUE INDEX by_id ON events (id)`)
+	request := f.newRequest(f.planStep(`CREATE UNIQUE INDEX CONCURRENTLY by_active_id ON events (id) WHERE amount > 0`))
+	reader := pgtest.Connect(t, f.primary.AppURL)
+	pgtest.Execute(t, reader, `BEGIN; SELECT FROM events WHERE id = 1 AND amount > 0`)
+	require.NoError(t, f.lander.Land(t.Context(), request))
+	_, err := reader.Exec(t.Context(), `DROP INDEX by_id; INSERT INTO events VALUES (1, 1, 1)`)
+	require.ErrorContains(t, err, "by_active_id")
+}
+
 // The changed function fails the step unless it still has the advisory lock of its table at its verdict.
 func TestStepKeepsItsTableAfterAProofOfItsCode(t *testing.T) {
 	f := newFixture(t)

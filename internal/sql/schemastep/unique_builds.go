@@ -77,7 +77,7 @@ func (s *Step) UseImplication(buildIndex int, source ImplyingIndex) {
 		commit.ReferenceLockMode = cmp.Or(commit.ReferenceLockMode, lockShareRowExclusive)
 	}
 	// These come first, because a later statement can drop source. Customers lock a partitioned table before its partitions.
-	lock := "LOCK TABLE ONLY " + implication.rootTable + " IN ACCESS EXCLUSIVE MODE"
+	lock := fmt.Sprintf("LOCK TABLE ONLY %s IN %s MODE", implication.rootTable, lockShareRowExclusive)
 	commit.Statements = slices.Concat([]string{lock, fmt.Sprintf("SELECT pgland.make_index_unique(%s, %s, %s)",
 		syntax.QuoteLiteral(implication.indexName), syntax.QuoteLiteral(source.Name), syntax.QuoteLiteral(source.Definition))},
 		slices.DeleteFunc(slices.Clone(commit.Statements), func(sql string) bool { return sql == lock }))

@@ -93,7 +93,8 @@ BEGIN
   THEN
     RAISE 'only pgland can call this function' USING ERRCODE = 'insufficient_privilege';
   END IF;
-  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE', table_oid);
+  -- An upsert in progress would enforce target without using it as an arbiter. A reader's plan is right with either definition.
+  EXECUTE format('LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE', table_oid);
   UPDATE pg_index SET indisunique = true WHERE indexrelid = target AND indisvalid AND pgland.is_enforced_index(source, table_oid, source_definition);
   IF NOT FOUND THEN
     RAISE 'the index % or % was changed during the step', source, target USING ERRCODE = 'object_not_in_prerequisite_state';
