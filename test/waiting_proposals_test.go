@@ -44,14 +44,22 @@ func TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool(t *testing.T)
 		h.rehearseAfter("", "UPDATE accounts SET balance = balance + 1 WHERE abs(id) = 1").ID,
 		h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD note text").ID,
 	}
+	defer h.exhaustPool()()
+	h.execute(`SELECT pg_sleep(3)`)
+	for _, id := range ids {
+		require.Contains(t, h.landWithReason(id, model.ReasonContention).Verdict.Refusal.Message, "customers are behind")
+	}
+}
+
+// exhaustPool starts customers whose sessions queue for a row and for a table, and one that keeps committing.
+func (h *harness) exhaustPool() (stopCustomers func()) {
+	t := h.t
 	h.execute(`CREATE TABLE counters (id int PRIMARY KEY); INSERT INTO counters VALUES (1); CREATE TABLE events (id int PRIMARY KEY)`)
 	h.lockRows("counters")
 	_, err := h.lockRows("events").Exec(h.ctx, `LOCK events IN EXCLUSIVE MODE`)
 	require.NoError(t, err)
-	ctx, stopCustomers := context.WithCancel(h.ctx)
+	ctx, cancel := context.WithCancel(h.ctx)
 	var customers sync.WaitGroup
-	defer customers.Wait()
-	defer stopCustomers()
 	startCustomer := func(sql string) {
 		connection := pgtest.Connect(t, h.GetDatabaseURL())
 		pgtest.Execute(t, connection, `SET application_name = 'pool'; SET lock_timeout = '300ms'; SET synchronous_commit = off`)
@@ -66,9 +74,32 @@ func TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool(t *testing.T)
 		startCustomer(`SELECT FROM counters FOR UPDATE`)
 	}
 	startCustomer(`DO $$ BEGIN FOR i IN 1 .. 100 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; PERFORM pg_sleep(0.01); END $$`)
-	h.execute(`SELECT pg_sleep(3)`)
-	for _, id := range ids {
-		require.Contains(t, h.landWithReason(id, model.ReasonContention).Verdict.Refusal.Message, "customers are behind")
+	return func() {
+		cancel()
+		customers.Wait()
+	}
+}
+
+// The first part has landed when the pool becomes exhausted, for longer than contention_timeout.
+func TestLaterPartsWaitForAnExhaustedPool(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"schema step": `CREATE INDEX ON wallets (note)`,
+		"data change": `UPDATE wallets SET note = 'n' WHERE abs(id) = 1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConfiguredHarness(t, longFenceTOML+"\nscheduler.max_scheduling_delay = '50ms'\nscheduler.contention_timeout = '5s'")
+			h.createOwnedWallets()
+			id := h.rehearseAfter("", "-- pgland:migration\nALTER TABLE wallets ADD note text;\n"+sql).ID
+			h.restartServer("schema_step_after_commit=kill")
+			h.requestLandingUntilFailpoint(id)
+			stopCustomers := h.exhaustPool()
+			defer stopCustomers()
+			h.startServer(h.Servers[0])
+			h.execute(`SELECT pg_sleep(12)`)
+			stopCustomers()
+			h.landWithReason(id, "")
+		})
 	}
 }
 

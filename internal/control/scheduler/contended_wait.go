@@ -45,12 +45,12 @@ func (j *landingJob) limitContendedWait(ctx context.Context, current *workspaces
 	return err
 }
 
-// findWaitCause returns "" for a wait that is no contention, such as one for a majority.
+// findWaitCause returns "" for a wait that is no contention, such as one for a majority, or that of a later part for an exhausted pool.
 // countsQueue is true for a proposal that keeps failing. Many of those would otherwise take turns for an hour.
 func (j *landingJob) findWaitCause(work primaryload.Work, countsQueue bool) string {
 	reason := j.load.FindWaitReason(work)
 	switch {
-	case reason == primaryload.ExhaustedPoolReason:
+	case reason == primaryload.ExhaustedPoolReason && !j.IsLaterPart:
 		return reason
 	case reason == "" && countsQueue:
 		return "its next attempt was queued behind other landings"

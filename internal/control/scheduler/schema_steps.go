@@ -39,6 +39,7 @@ func (t *term) landSchemaStep(ctx context.Context, job store.Job) error {
 		return t.Store.Update(ctx, job.Lease, update)
 	}}
 	request.Contention = job.Contention
+	request.IsLaterPart = job.IsLaterPart
 	request.SaveContention = func(ctx context.Context, contention store.Contention) {
 		_ = t.Store.SaveContention(ctx, job.Lease, contention) // The next failed attempt stores it again.
 	}

@@ -44,6 +44,8 @@ type Job struct {
 	// SeriesID and KeyRange are empty except for a [Part].
 	SeriesID string
 	KeyRange string
+	// IsLaterPart is true for each part but the first. Its refusal leaves its series or migration half applied.
+	IsLaterPart bool
 	// OldestRunningXID is an xid8 from the submission, for a part that of its series, or empty.
 	// All earlier transactions had ended by then.
 	OldestRunningXID string
@@ -56,7 +58,7 @@ type Job struct {
 const returnJobs = `
 	RETURNING id, lease_token, submitter, role_name, encrypted_source, min_lsn::text, rehearsal_count, coalesce(now() - land_requested_at, '0'),
 	  pgland.count_schema_changes(), coalesce(CASE WHEN series_id IS NULL THEN after_id END, ''), strategy = 'series', is_migration, strategy = 'schema',
-	  coalesce(series_id, ''), encrypted_range,
+	  coalesce(series_id, ''), encrypted_range, coalesce(part_number > 1, false),
 	  coalesce((SELECT s.oldest_running_xid::text FROM pgland.proposals s WHERE s.id = coalesce(proposals.series_id, proposals.id)), ''),
 	  (SELECT previous.rehearsal_started_at FROM pgland.proposals previous WHERE previous.id = proposals.id AND previous.state = 'rehearsing'),
 	  contended_duration, failed_attempt_count, source_hash, crash_count`

@@ -48,6 +48,8 @@ type Request struct {
 	Step schemastep.Step
 	// ReportProgress returns store.ErrLeaseLost if the caller may no longer work on the step. failed can be nil.
 	ReportProgress func(ctx context.Context, progress string, failed *model.Attempt) error
+	// IsLaterPart is [store.Job.IsLaterPart]. Such a step waits for an exhausted pool until its deadline.
+	IsLaterPart bool
 	// Contention is that of the step's earlier leases.
 	Contention store.Contention
 	// SaveContention can be nil. It follows each failed attempt.
@@ -147,7 +149,7 @@ func (w *stepWorker) prepareAttempt(ctx context.Context, activity string) error 
 		if blocker == "" {
 			break
 		}
-		if blocker == primaryload.ExhaustedPoolReason {
+		if blocker == primaryload.ExhaustedPoolReason && !w.IsLaterPart {
 			exhaustedDuration += primaryload.SampleInterval
 		}
 		if exhaustedDuration > w.lander.ContentionTimeout {
