@@ -33,7 +33,9 @@ type seriesJob struct {
 	// parts is the argument from which the last step was found.
 	parts []series.Part
 	// failingSince is the time of the first of the consecutive queries for keys that have failed, or zero.
-	failingSince    time.Time
+	failingSince time.Time
+	// landedPartCount is that of the last step, from which a refusal describes the landed keys. It is nil before the first.
+	landedPartCount *int
 	rowsSavedAt     time.Time
 	positionSavedAt time.Time
 }
@@ -63,14 +65,15 @@ func (t *term) dispatchLanding(ctx context.Context, job store.Job) error {
 		defer cancel()
 		_ = t.closeMoveGuards(closeContext) // A guard that remains is closed at the end of a later job.
 	}()
+	current := seriesJob{term: t, Job: job}
 	if job.IsMigration {
-		err = (&migrationJob{seriesJob: seriesJob{term: t, Job: job}}).run(ctx)
+		err = (&migrationJob{seriesJob: current}).run(ctx)
 	} else {
-		err = (&seriesJob{term: t, Job: job}).run(ctx)
+		err = current.run(ctx)
 	}
 	refusal, isRefusal := errors.AsType[*model.Refusal](err)
 	if isRefusal {
-		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal})
+		return t.saveOutcome(ctx, job.Lease, store.Update{Refusal: refusal, LandedPartCount: current.landedPartCount})
 	}
 	return err
 }
@@ -108,7 +111,7 @@ func (j *seriesJob) run(ctx context.Context) error {
 		case (step.KeyCount > 0 || hasGap) && j.session == nil:
 			err = j.openSession(ctx) // The step can be outdated after the wait for a slot.
 		case hasGap:
-			err = j.handleKeyQueryError(ctx, step, j.verifyRemainingKeys(ctx, step))
+			err = j.handleKeyQueryError(ctx, step, j.verifyRemainingKeys(ctx))
 		case step.KeyCount > 0:
 			err = j.handleKeyQueryError(ctx, step, j.addPart(ctx, step))
 		default:
@@ -205,6 +208,7 @@ func (j *seriesJob) findNextStep(ctx context.Context) (series.Step, error) {
 		j.getMoveGuard(j.ProposalID).SetEnd(parts[len(parts)-1].Range.End)
 	}
 	step := series.FindNextStep(parts, j.rehearsed)
+	j.landedPartCount = &step.Landed.Number
 	progress := describeLandedKeys(step.Landed)
 	if progress == j.progress {
 		return step, nil
@@ -243,23 +247,13 @@ func (j *seriesJob) saveRowChanges(ctx context.Context) error {
 }
 
 // verifyRemainingKeys lets the parts commit again after an interruption of the change feed, or returns a *model.Refusal.
-func (j *seriesJob) verifyRemainingKeys(ctx context.Context, step series.Step) error {
+func (j *seriesJob) verifyRemainingKeys(ctx context.Context) error {
 	err := j.bindDivision(ctx)
 	if err == nil {
 		err = j.getMoveGuard(j.ProposalID).VerifyRows(ctx, j.Pool, j.session.GetConnection(), j.division, j.parts)
 	}
 	if errors.Is(err, changefeed.ErrNotStreaming) {
 		return clock.Sleep(ctx, pollInterval)
-	}
-	if _, isRefusal := errors.AsType[*model.Refusal](err); !isRefusal {
-		return err
-	}
-	// A part that has committed since step.Landed can have deleted keys.
-	var isOutdated bool
-	queryError := j.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland.proposals WHERE series_id = $1 AND state = 'landed' AND part_number > $2)`,
-		j.ProposalID, step.Landed.Number).Scan(&isOutdated)
-	if queryError != nil || isOutdated {
-		return cmp.Or(queryError, clock.Sleep(ctx, pollInterval))
 	}
 	return err
 }

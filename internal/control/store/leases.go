@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgland/pgland/internal/base/sqlstate"
 	"github.com/pgland/pgland/internal/cluster/install"
 	"github.com/pgland/pgland/internal/control/encryption"
 	"github.com/pgland/pgland/model"
@@ -219,6 +220,9 @@ type Update struct {
 	// Refusal, with an optional Result, ends the proposal instead.
 	Refusal *model.Refusal
 	Result  *model.Result
+	// LandedPartCount, unless it is nil, is the number of landed parts that the Refusal of a series reports.
+	// If another part has committed, Update changes nothing and returns ErrLeaseLost, and the series is claimed again.
+	LandedPartCount *int
 	// ReadAccess is that of the branch on which Refusal or Rehearsal arose. If it is nil, Update stores the primary's.
 	ReadAccess *ReadAccess
 }
@@ -271,6 +275,9 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	switch {
 	case update.Refusal != nil:
 		queueRefusal(batch, `id = $3 AND lease_token = $4 AND lease_owner IS NOT NULL`, encrypted.refusal, encrypted.result, lease.ProposalID, lease.Token)
+		if update.LandedPartCount != nil {
+			batch.Queue(`SELECT pgland.require_landed_part_count($1, $2)`, lease.ProposalID, update.LandedPartCount)
+		}
 	case update.State == model.StateRehearsed:
 		queueLandingStart(batch, lease.ProposalID)
 		signals = []string{SignalLandingWork}
@@ -279,13 +286,11 @@ func (s *Store) Update(ctx context.Context, lease Lease, update Update) error {
 	case update.Progress != "":
 		signals = []string{lease.ProposalID}
 	}
-	if err := s.sendWrite(ctx, s.pool, batch, signals...); err != nil {
-		return err
-	}
-	if !isHeld {
+	err = s.sendWrite(ctx, s.pool, batch, signals...)
+	if err == nil && !isHeld || sqlstate.GetCode(err) == sqlstate.LeaseLost {
 		return ErrLeaseLost
 	}
-	return nil
+	return err
 }
 
 // GetRehearsal returns a proposal's rehearsal by number, counted from 1.

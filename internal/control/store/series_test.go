@@ -11,6 +11,7 @@ import (
 	"github.com/pgland/pgland/internal/cluster/install/installtest"
 	"github.com/pgland/pgland/internal/cluster/primary"
 	"github.com/pgland/pgland/internal/control/store"
+	"github.com/pgland/pgland/model"
 )
 
 type seriesFixture struct {
@@ -99,4 +100,18 @@ func TestPartHasOneSuccessorAndNeedsTheLease(t *testing.T) {
 	require.Len(t, parts, 1)
 	require.Equal(t, "first", parts[0].KeyRange)
 	f.submitProposal(store.Submission{AfterID: parts[0].ID}, store.ErrInvalidPredecessor)
+}
+
+// The refusal's text names the landed keys, after which its reader continues.
+func TestRefusalOfASeriesIsDiscardedIfALaterPartHasCommitted(t *testing.T) {
+	t.Parallel()
+	f := newSeriesFixture(t)
+	lease := store.Lease{ProposalID: f.submitProposal(store.Submission{Role: "app", IsSeries: true}, nil), Token: 1}
+	f.database.Exec(t, `SET session_replication_role = replica; UPDATE pgland.proposals SET state = 'landing', lease_token = 1, lease_owner = 'server', land_requested_by = 'alice'`)
+	require.NoError(t, f.AddPart(t.Context(), lease, store.Part{}, "DELETE FROM notes", "{}"))
+	f.database.Exec(t, `SET session_replication_role = replica; UPDATE pgland.proposals SET state = 'landed' WHERE part_number = 1`)
+	update := store.Update{Refusal: &model.Refusal{Reason: model.ReasonDrift}, LandedPartCount: new(0)}
+	require.ErrorIs(t, f.Update(t.Context(), lease, update), store.ErrLeaseLost)
+	update.LandedPartCount = new(1)
+	require.NoError(t, f.Update(t.Context(), lease, update))
 }

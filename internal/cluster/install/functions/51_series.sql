@@ -43,6 +43,15 @@ END $$;
 CREATE TRIGGER refuse_open_parts AFTER UPDATE OF state ON pgland.proposals FOR EACH ROW
   WHEN (NEW.state = 'refused' AND NEW.strategy = 'series') EXECUTE FUNCTION pgland.refuse_open_parts();
 
+-- Follows the refusal of a series in its transaction, after which no part can commit. It also counts a landing that is not confirmed.
+CREATE OR REPLACE FUNCTION pgland.require_landed_part_count(series text, expected_count integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pgland.proposals WHERE series_id = series AND state = 'landed' AND part_number > expected_count) THEN
+    RAISE 'more than % parts of series % have landed', expected_count, series USING ERRCODE = 'PL001';
+  END IF;
+END $$;
+
 -- An effect counts only in the part that releases its key.
 CREATE OR REPLACE FUNCTION pgland.add_series_counts() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
