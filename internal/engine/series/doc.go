@@ -15,7 +15,7 @@
 //  5. Only the forms in restrict.go are divided, and only if no part can read what another
 //     writes. [Division.Rehearse] also compares the parts with the file on a branch.
 //  6. No part commits after the change feed has delivered a move of a row across the cursor, in the batch
-//     table or in one that the file joins by the key. See key_moves.go.
+//     table or in one that the file joins. See key_moves.go.
 //  7. The stored row lists have every change that the feed delivered before the last landed part's commit. After an
 //     interruption of the feed, no part commits until the tables were compared with them, and the missed
 //     commits were read from the WAL. See row_lists.go and missed_commits.go.

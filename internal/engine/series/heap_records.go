@@ -19,6 +19,7 @@ const (
 	heapDelete        = 0x10
 	// heapUpdate is not HOT. A HOT update changes no indexed column.
 	heapUpdate       = 0x20
+	heapHOTUpdate    = 0x40
 	heapTruncate     = 0x30
 	heap2MultiInsert = 0x50
 
@@ -45,6 +46,8 @@ type leafLayout struct {
 	OID         uint32
 	DatabaseOID uint32
 	FileNode    uint32
+	// CountsEachUpdate is true if the table has no list, so that any update can be a move.
+	CountsEachUpdate bool
 	// Lengths has each attlen, and Alignments each attalign in bytes.
 	Lengths    []int
 	Alignments []int
@@ -122,7 +125,7 @@ func (c *writeCounter) addRecord(record wal.Record) {
 		counts.addInserts(1, leaf.readIdentity(record.BlockData))
 	case operation == heapDelete && record.MainData[heapFlagsOffset]&deleteIsSpeculative == 0:
 		counts.addDelete(leaf.readIdentity(record.MainData[deleteHeaderSize:]))
-	case operation == heapUpdate && leaf.isKeyUpdate(record):
+	case leaf.CountsEachUpdate && (operation == heapUpdate || operation == heapHOTUpdate), operation == heapUpdate && leaf.isKeyUpdate(record):
 		counts.hasKeyUpdate = true
 	default:
 		return

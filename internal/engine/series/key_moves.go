@@ -45,6 +45,8 @@ type MoveGuard struct {
 	order keyOrder
 	// shownColumns has the key's columns in each table of which the role can read every key.
 	shownColumns map[string][]string
+	// isIndirect has each [listDefinition.IsIndirect], by table.
+	isIndirect map[string]bool
 	// lists is nil during VerifyRows, and until it has succeeded.
 	lists *rowLists
 	// parentMoves are those that lists has found, and that no part has judged.
@@ -55,7 +57,7 @@ type MoveGuard struct {
 
 // NewMoveGuard returns a guard that observes nothing before [MoveGuard.SetDivision]. The caller must close it.
 func NewMoveGuard(index *seal.Index, log RowLog) *MoveGuard {
-	return &MoveGuard{watch: index.WatchMoves(), log: log, shownColumns: map[string][]string{}}
+	return &MoveGuard{watch: index.WatchMoves(), log: log, shownColumns: map[string][]string{}, isIndirect: map[string]bool{}}
 }
 
 // Close ends the observation.
@@ -101,11 +103,11 @@ func (g *MoveGuard) setSources(division *Division, definitions []listDefinition)
 	isOrdered := !slices.ContainsFunc(g.order, func(class filter.Class) bool { return !class.IsOrdered() })
 	for _, definition := range definitions {
 		table := division.findListedTable(definition)
-		if table == nil || len(g.order) != len(definition.KeyColumns) {
+		if table == nil || !definition.IsIndirect && len(g.order) != len(definition.KeyColumns) {
 			continue
 		}
 		source := seal.MoveSource{KeySource: seal.KeySource{Name: definition.Table, Columns: definition.KeyColumns}, LacksOldKey: definition.Kind == listParents}
-		if definition.Kind == listKeys || definition.Kind == listParents {
+		if definition.hasIdentity() {
 			source.Identity = definition.Identity
 			source.StableIndexes = definition.StableIndexes
 		}
@@ -115,9 +117,10 @@ func (g *MoveGuard) setSources(division *Division, definitions []listDefinition)
 		for _, leaf := range division.tables.ListLeaves(table.OID) {
 			source.Leaves = append(source.Leaves, leaf.OID)
 		}
-		if isOrdered && !hasRandomKey {
+		if isOrdered && !hasRandomKey && !definition.IsIndirect {
 			source.CanReplaceKey = g.isUpToEnd
 		}
+		g.isIndirect[definition.Table] = definition.IsIndirect
 		g.shownColumns[definition.Table] = nil
 		if !table.HasRowSecurity && !division.table.HasRowSecurity {
 			g.shownColumns[definition.Table] = definition.KeyColumns
@@ -263,8 +266,11 @@ func (g *MoveGuard) saveRowChanges(ctx context.Context) error {
 
 func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, current KeyRange) (err error) {
 	for _, move := range moves {
-		source := g.locateKey(move.Old, current)
-		target := g.locateKey(move.New, current)
+		var source, target region
+		if !g.isIndirect[move.Table] {
+			source = g.locateKey(move.Old, current)
+			target = g.locateKey(move.New, current)
+		}
 		switch {
 		case source == regionAfterEnd, source == target && source != regionUnknown:
 		case min(source, target) == regionCurrent && max(source, target) == regionLater:
@@ -281,6 +287,9 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 		if refusal.Table != current.Key.Table {
 			refusal.Message = fmt.Sprintf("someone has changed the reference to %s in a row of %s", current.Key.Table, refusal.Table)
 		}
+		if g.isIndirect[refusal.Table] {
+			refusal.Message = "someone has changed the join columns in a row of " + refusal.Table
+		}
 		if columns := g.shownColumns[refusal.Table]; columns != nil {
 			refusal.Message += fmt.Sprintf(" from %s to %s", rowlog.FormatKey(columns, g.harmfulMove.Old), rowlog.FormatKey(columns, g.harmfulMove.New))
 		}
@@ -289,7 +298,7 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 	case unknownTable != "":
 		refusal.Table = unknownTable
 		refusal.Message = fmt.Sprintf("someone has written rows of %s whose earlier reference to %s pgland cannot determine", unknownTable, current.Key.Table)
-		refusal.Hint = "The landed parts stay. To allow updates of that table during a series, name it in `pgland:batch`."
+		refusal.Hint = "The landed parts stay. To allow updates of that table during a series, name it in `pgland:batch`, or give it REPLICA IDENTITY FULL."
 	case g.lists != nil && g.lists.isFull():
 		refusal.Message = "customers have inserted more rows into a joined table than pgland can examine for changed references"
 	default:

@@ -40,14 +40,17 @@ const (
 	listVersions listKind = "versions"
 	// listNothing is listVersions for a role that cannot read xmin.
 	listNothing listKind = "nothing"
+	// listUpdates has no row. It replaces the previous two for a table that the file does not change by the key, and any update of it stops the series.
+	listUpdates listKind = "updates"
 )
 
 // listDefinition describes the list of the rows of one table that the role sees after Script. It is stored.
 type listDefinition struct {
 	Kind  listKind
 	Table string
-	// KeyColumns have the series' key.
+	// KeyColumns have the series' key or, with IsIndirect, are the table's join columns. Only listParents and listUpdates can have the latter.
 	KeyColumns []string
+	IsIndirect bool
 	// Identity is the unique key that orders the list. Without one it is KeyColumns.
 	Identity []string
 	// StableIndexes is [seal.MoveSource.StableIndexes] for listParents.
@@ -94,7 +97,7 @@ func (l listDefinition) readSignature(ctx context.Context, querier catalog.Queri
 	return signature, err
 }
 
-// defineLists returns the batch table's lists, and then those of the tables that the file updates, deletes from or joins by the key.
+// defineLists returns the batch table's lists, and then those of the tables that the file updates, deletes from or joins.
 func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (definitions []listDefinition, err error) {
 	addLists := func(definition listDefinition, scripts []string) {
 		for _, definition.Script = range scripts {
@@ -137,17 +140,19 @@ func (d *Division) defineLists(ctx context.Context, connection *pgx.Conn) (defin
 				return nil, err
 			}
 		}
-		definition, err := d.defineJoinedList(ctx, connection, table, keyColumns, scripts)
+		definition, err := d.defineJoinedList(ctx, connection, table, keyColumns, !isChanged && uses.isIndirect, scripts)
 		if err != nil {
 			return nil, err
 		}
-		// The other kinds would stop the series at ordinary writes to a table that it only reads.
-		if isChanged || definition.Kind == listParents {
-			addLists(definition, scripts)
+		if !isChanged && !definition.hasIdentity() {
+			definition.Kind = listUpdates
 		}
+		addLists(definition, scripts)
 	}
 	return definitions, nil
 }
+
+func (l listDefinition) hasIdentity() bool { return l.Kind == listKeys || l.Kind == listParents }
 
 // hasObservableIdentity reports whether the change feed has the unique key and the new keyColumns of each write to table.
 func (d *Division) hasObservableIdentity(table *catalog.Table, keyColumns []string) bool {
@@ -176,14 +181,18 @@ func (l listDefinition) getStablePart(identity string) string {
 	return joinValues(stable)
 }
 
-func (d *Division) defineJoinedList(ctx context.Context, connection *pgx.Conn, table *catalog.Table, keyColumns, scripts []string) (listDefinition, error) {
-	definition := listDefinition{Kind: listNothing, Table: table.QualifiedName, KeyColumns: keyColumns, Identity: keyColumns, HasRowSecurity: table.HasRowSecurity}
+func (d *Division) defineJoinedList(
+	ctx context.Context, connection *pgx.Conn, table *catalog.Table, keyColumns []string, isIndirect bool, scripts []string,
+) (listDefinition, error) {
+	definition := listDefinition{
+		Kind: listNothing, Table: table.QualifiedName, KeyColumns: keyColumns, IsIndirect: isIndirect, Identity: keyColumns, HasRowSecurity: table.HasRowSecurity,
+	}
 	var canReadTable, canReadKeys bool
 	err := connection.QueryRow(ctx, `SELECT pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT'),
 		pg_catalog.bool_and(pg_catalog.has_column_privilege($1::pg_catalog.oid, name, 'SELECT')) FROM pg_catalog.unnest($2::pg_catalog.text[]) name`,
 		table.OID, slices.Concat(table.Key, keyColumns)).Scan(&canReadTable, &canReadKeys)
 	hasIdentity := canReadKeys && d.hasObservableIdentity(table, keyColumns)
-	includesKey := sliceset.ContainsAll(table.Key, keyColumns)
+	includesKey := !isIndirect && sliceset.ContainsAll(table.Key, keyColumns)
 	for index := 0; err == nil && hasIdentity && !includesKey && index < len(scripts); index++ {
 		err = readWithScript(ctx, connection, scripts[index], func() error {
 			return connection.QueryRow(ctx, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM %s OFFSET %d)`, table.QualifiedName, maxParentCount)).Scan(&hasIdentity)
@@ -225,7 +234,7 @@ func (d *Division) verifyListDefinitions(ctx context.Context, querier catalog.Qu
 		isConverted := storage.Files != definition.Storage.Files && storage.Columns != definition.Storage.Columns
 		table := d.findListedTable(definition)
 		if signature != definition.Signature || isConverted ||
-			(definition.Kind == listKeys || definition.Kind == listParents) && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
+			definition.hasIdentity() && (table == nil || !slices.Equal(table.Key, definition.Identity) || !d.hasObservableIdentity(table, definition.KeyColumns)) {
 			return &model.Refusal{Reason: model.ReasonUnsupported, Table: definition.Table, Message: definition.describeAlteration()}
 		}
 	}

@@ -29,9 +29,9 @@ type feedPosition struct {
 	Leaves     []leafLayout
 }
 
-// leafLayoutsSQL returns a [leafLayout] for each leaf of the table $1, whose identity has the columns $2.
+// leafLayoutsSQL returns a [leafLayout] for each leaf of the table $1, whose identity has the columns $2. $3 is its CountsEachUpdate.
 const leafLayoutsSQL = `
-	SELECT $1::text, c.oid, (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, lengths, alignments, is_identity
+	SELECT $1::text, c.oid, (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, $3::boolean, lengths, alignments, is_identity
 	FROM (SELECT t.oid FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace, parse_ident($1) parts WHERE nspname = parts[1]::name AND relname = parts[2]::name) root,
 	  pg_class c, LATERAL (
 	    SELECT array_agg(attlen ORDER BY attnum), array_agg(CASE attalign WHEN 'c' THEN 1 WHEN 's' THEN 2 WHEN 'i' THEN 4 ELSE 8 END ORDER BY attnum),
@@ -55,8 +55,8 @@ func readFeedPosition(ctx context.Context, service catalog.Querier, definitions 
 	}
 	position.RestartLSN = wal.LSN(restartLSN)
 	for _, definition := range definitions {
-		if err == nil && (definition.Kind == listKeys || definition.Kind == listParents) {
-			rows, _ := service.Query(ctx, leafLayoutsSQL, definition.Table, definition.Identity)
+		if err == nil && (definition.hasIdentity() || definition.Kind == listUpdates) {
+			rows, _ := service.Query(ctx, leafLayoutsSQL, definition.Table, definition.Identity, definition.Kind == listUpdates)
 			position.Leaves, err = pgx.AppendRows(position.Leaves, rows, pgx.RowToStructByPos[leafLayout])
 		}
 	}
@@ -95,6 +95,8 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 			return err
 		case hasDifference && (hasCommit || hasOtherFiles):
 			return v.newDifferenceRefusal(definition.Table)
+		case hasCommit && definition.Kind == listUpdates:
+			return newInterruptionRefusal(v.remaining, "someone has meanwhile updated rows of "+definition.Table+", which pgland cannot identify")
 		case hasCommit:
 			return newInterruptionRefusal(v.remaining, "someone has meanwhile changed a key of "+definition.Table+", or deleted several of its keys and inserted them again")
 		}
@@ -157,7 +159,10 @@ func (v *verification) requireUnwrittenRows(ctx context.Context, stored *feedPos
 		remaining := KeyRange{Key: Key{Columns: definition.KeyColumns}, Lower: v.remaining.Lower, Upper: v.remaining.Upper}
 		mayBeWritten := definition.Kind == listParents
 		var err error
-		if definition.Kind == listKeys {
+		if definition.Kind == listUpdates {
+			remaining = KeyRange{}
+		}
+		if definition.Kind == listKeys || definition.Kind == listUpdates {
 			err = readWithScript(ctx, v.connection, definition.Script, func() error {
 				return v.connection.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %s AND pg_catalog.age(xmin)
 					OPERATOR(pg_catalog.<=) (SELECT pg_catalog.age(pg_catalog.xid(pg_catalog.pg_snapshot_xmin($1::pg_catalog.text::pg_catalog.pg_snapshot)))))`,

@@ -44,7 +44,9 @@ type restriction struct {
 	referenceKeys map[*pg.RangeVar][]string
 	// joinedReferences has the items of divided FROM clauses.
 	joinedReferences map[*pg.RangeVar]bool
-	dividedQueries   map[*pg.SelectStmt]bool
+	// joinColumns has the result of findJoinColumns for those.
+	joinColumns    map[*pg.RangeVar][]string
+	dividedQueries map[*pg.SelectStmt]bool
 	// uses is by the OID of the root table.
 	uses map[uint32]tableUses
 	// isSorted is true if a divided query of the current step has an order other than that of the parts.
@@ -64,7 +66,7 @@ func newRestriction(division *Division, keyRange KeyRange) *restriction {
 	return &restriction{
 		Division: division, keyRange: keyRange, temporaryTables: map[string]relation{}, restrictedReferences: map[*pg.RangeVar]bool{},
 		referenceKeys: map[*pg.RangeVar][]string{}, uses: map[uint32]tableUses{}, dividedQueries: map[*pg.SelectStmt]bool{},
-		joinedReferences: map[*pg.RangeVar]bool{},
+		joinedReferences: map[*pg.RangeVar]bool{}, joinColumns: map[*pg.RangeVar][]string{},
 	}
 }
 

@@ -167,7 +167,7 @@ func (l *rowLists) readRecords(ctx context.Context, kind string, read func(listR
 func (l *rowLists) storeRows(ctx context.Context, connection *pgx.Conn, position *feedPosition) error {
 	l.firstNumber = l.lastNumber + 1
 	for index, definition := range l.definitions {
-		if definition.Kind == listNothing {
+		if definition.Kind == listNothing || definition.Kind == listUpdates {
 			continue
 		}
 		err := definition.scanRows(ctx, connection, nil, nil, func(chunk rowChunk) error {

@@ -25,6 +25,8 @@ type tableUses struct {
 	// joined is the table of the first reference that a divided FROM clause joins by the key, and joinedColumns has that key. Each of its rows gives a row of the result.
 	joined        *catalog.Table
 	joinedColumns []string
+	// isIndirect is true if no reference is joined by the key. joined is then the first with join columns, and joinedColumns has those.
+	isIndirect bool
 	// keyColumns is nil unless all have the key in those columns.
 	keyColumns []string
 }
@@ -69,9 +71,14 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	uses.count++
 	uses.isWritten = uses.isWritten || write != nil
 	uses.isRead = uses.isRead || !isInsert
-	if uses.joined == nil && r.joinedReferences[reference] && r.canIdentifyPart(table, r.referenceKeys[reference]) {
+	if (uses.joined == nil || uses.isIndirect) && r.joinedReferences[reference] && r.canIdentifyPart(table, r.referenceKeys[reference]) {
 		uses.joined = table
 		uses.joinedColumns = r.referenceKeys[reference]
+		uses.isIndirect = false
+	} else if uses.joined == nil && r.joinColumns[reference] != nil {
+		uses.joined = table
+		uses.joinedColumns = r.joinColumns[reference]
+		uses.isIndirect = true
 	}
 	if write != nil && !isInsert && uses.target != table {
 		if uses.target != nil {
@@ -119,6 +126,9 @@ func (r *restriction) recordReferenceKeys(from *fromClause, nodes []*pg.Node) {
 		switch node := node.(type) {
 		case *pg.RangeVar:
 			r.joinedReferences[node] = from.isDivided
+			if from.isDivided && from.tables[getAlias(node)] != nil {
+				r.joinColumns[node] = from.findJoinColumns(getAlias(node), nodes)
+			}
 			if r.referenceKeys[node] == nil && from.tables[getAlias(node)] != nil {
 				r.referenceKeys[node] = from.findKeyColumns(getAlias(node))
 			}

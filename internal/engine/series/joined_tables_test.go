@@ -1,0 +1,53 @@
+package series_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each table has one row for each account, and the keys up to 3 have landed.
+func TestSeriesFollowsEachJoinedTableWhoseRowsItUses(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE refunds (row_id int);
+		CREATE TABLE orders (order_id int PRIMARY KEY, account_id int, note text); CREATE TABLE items (id int PRIMARY KEY, order_id int, note text);
+		CREATE TABLE events (id int, account_id int, note text); CREATE TABLE cards (id int, account_id int, note text, PRIMARY KEY (account_id, id))`)
+	const resetSQL = `TRUNCATE accounts, orders, items, events, cards; INSERT INTO accounts SELECT n, n FROM generate_series(1, 9) n;
+		INSERT INTO orders TABLE accounts; INSERT INTO items TABLE accounts; INSERT INTO events TABLE accounts; INSERT INTO cards TABLE accounts`
+	const (
+		refundSQL      = `INSERT INTO refunds SELECT t.id FROM accounts a `
+		ordersSQL      = refundSQL + `JOIN orders o ON o.account_id = a.id `
+		itemTrafficSQL = `UPDATE items SET note = 'n'; DELETE FROM items WHERE id = 7; INSERT INTO items VALUES (20, 8)`
+		moveItemSQL    = `UPDATE items SET order_id = 8 WHERE id = 1`
+		eventSQL       = `DELETE FROM events WHERE id = 7; INSERT INTO events VALUES (20, 8)`
+		moveEventSQL   = `UPDATE events SET account_id = 8 WHERE id = 1`
+	)
+	// harmlessSQL never stops the series, and moveSQL does unless it is empty.
+	for _, test := range []struct{ source, harmlessSQL, moveSQL string }{
+		{ordersSQL + `JOIN items t ON t.order_id = o.order_id`, itemTrafficSQL, moveItemSQL},
+		{ordersSQL + `LEFT JOIN items t USING (order_id)`, itemTrafficSQL, moveItemSQL},
+		{`DELETE FROM items t USING accounts a, orders o WHERE o.account_id = a.id AND t.order_id = o.order_id`, itemTrafficSQL, `UPDATE items SET order_id = 1 WHERE id = 8`},
+		{refundSQL + `JOIN events t ON t.account_id = a.id`, eventSQL, moveEventSQL},
+		{refundSQL + `JOIN events t ON t.account_id = a.code`, eventSQL, moveEventSQL},
+		{refundSQL + `JOIN cards t ON t.account_id = a.id`, `UPDATE cards SET note = 'n'; INSERT INTO cards VALUES (20, 8)`, `UPDATE cards SET account_id = 8 WHERE id = 1`},
+		{refundSQL + `JOIN items t ON t.id = a.code`, moveItemSQL, ""},
+	} {
+		for _, hasLeader := range []bool{true, false} {
+			landAfter := func(sql string) error {
+				if hasLeader {
+					f.commit(sql)
+				} else if err := f.replaceLeader(sql); err != nil {
+					return err
+				}
+				return f.landPart(1)
+			}
+			f.commit(resetSQL)
+			f.startSeries(batchAccounts + test.source)
+			require.NoError(t, f.landPart(3))
+			require.NoError(t, landAfter(test.harmlessSQL), "%s, leader: %t", test.source, hasLeader)
+			if test.moveSQL != "" {
+				requireDrift(t, landAfter(test.moveSQL), "%s, leader: %t", test.source, hasLeader)
+			}
+		}
+	}
+}
