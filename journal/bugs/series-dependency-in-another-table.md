@@ -11,3 +11,11 @@
 **Cost.** The rehearsal keeps the values of such foreign keys in memory, except those that join equal keys. That was not measured. With a key of text, any such dependency between two keys is refused.
 
 **Test.** `TestRehearsalFindsADependencyInAnotherTableOrAPartition` in internal/engine/series.
+
+## Tables without the key, and columns that the role can read
+
+Reading the code found two more cases. A table from which the file deletes through a third one was not examined. Its join columns now stand for the key, and since their order is unknown, any dependency between rows with different ones is refused.
+That also refuses a valid file whose two rows belong to one key through different rows of the third table. The search by index needed `SELECT` on the whole table, and now tries each index by itself.
+Under row security it still cannot run. Refusing each change of an indexed column there would refuse every soft delete, and was not built.
+
+The tests are `TestRehearsalFindsADependencyInATableWithoutTheKey` and `TestRehearsalFindsAnIndexConflictInATableThatItReadsByColumn`.

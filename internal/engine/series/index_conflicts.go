@@ -20,7 +20,7 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// listConflictIndexesSQL returns the unique indexes and exclusion constraints of the table $1, if the role can read it.
+// listConflictIndexesSQL returns the unique indexes and exclusion constraints of the table $1.
 // With $2 it omits the plain unique ones. The predicate of one that only a partition has includes that partition's bounds.
 // Strategy 3 is the equality of a B-tree.
 const listConflictIndexesSQL = `
@@ -29,7 +29,7 @@ const listConflictIndexesSQL = `
 	  pg_catalog.array_agg(pg_catalog.pg_get_indexdef(indexrelid, number, false) || coalesce(' COLLATE ' || nullif(indcollation[number - 1], 0)::pg_catalog.regcollation, '') ORDER BY number),
 	  pg_catalog.array_agg(pg_catalog.format('OPERATOR(%s.%s)', oprnamespace::pg_catalog.regnamespace, oprname) ORDER BY number)
 	FROM pg_catalog.pg_index, pg_catalog.generate_series(1, indnkeyatts) number, pg_catalog.pg_operator o
-	WHERE pg_catalog.has_table_privilege($1::pg_catalog.oid, 'SELECT') AND (indrelid = $1::pg_catalog.oid
+	WHERE (indrelid = $1::pg_catalog.oid
 	    OR indrelid IN (SELECT relid FROM pg_catalog.pg_partition_tree($1::pg_catalog.oid)) AND NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid = indexrelid))
 	  AND (indisexclusion OR indisunique AND (NOT $2::pg_catalog.bool OR indrelid <> $1::pg_catalog.oid OR indpred IS NOT NULL OR indexprs IS NOT NULL))
 	  AND o.oid = coalesce((SELECT conexclop[number] FROM pg_catalog.pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND conexclop IS NOT NULL LIMIT 1), (
@@ -99,12 +99,8 @@ func (d *Division) verifyIndexConflicts(ctx context.Context, program *execution.
 		if execution.CountWrites(replay.Transaction.GetOutcome().Result.Tables, table.QualifiedName) == 0 || oid == d.table.RootOID && len(d.nestedUses.ChangedColumns[oid]) == 0 {
 			continue
 		}
-		connection := replay.Session.GetConnection()
-		err = runWithSettings(ctx, connection, "", func() error {
-			return d.searchIndexConflicts(ctx, connection, table, keyColumns[oid], program.FormatImage(table, true, 0))
-		})
-		// The search only anticipates a part's refusal. A privilege that it lacks, or a policy's error, does not refuse the file.
-		if code := sqlstate.GetCode(err); err != nil && (code == "" || sqlstate.IsTransient(code)) {
+		err = d.searchIndexConflicts(ctx, replay.Session.GetConnection(), table, keyColumns[oid], program.FormatImage(table, true, 0))
+		if err != nil {
 			return err
 		}
 	}
@@ -119,8 +115,11 @@ func (d *Division) searchIndexConflicts(ctx context.Context, connection *pgx.Con
 	}
 	for _, index := range indexes {
 		var hasConflict bool
-		err = connection.QueryRow(ctx, index.formatSearch(Key{Table: table.QualifiedName, Columns: keyColumns}, oldImage)).Scan(&hasConflict)
-		if err != nil {
+		err = runWithSettings(ctx, connection, "", func() error {
+			return connection.QueryRow(ctx, index.formatSearch(Key{Table: table.QualifiedName, Columns: keyColumns}, oldImage)).Scan(&hasConflict)
+		})
+		// The search only anticipates a part's refusal. A privilege that it lacks, or a policy's error, does not refuse the file.
+		if code := sqlstate.GetCode(err); err != nil && (code == "" || sqlstate.IsTransient(code)) {
 			return err
 		}
 		if hasConflict {

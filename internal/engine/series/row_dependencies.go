@@ -1,7 +1,7 @@
 package series
 
 // This file finds the writes that a constraint allows only together with the write of a row with a greater
-// key, in the tables whose rows have the key. A part's bound can fall between any two keys, so the comparison of a few ranges can miss those.
+// key, in the tables whose rows have the key or join columns. A part's bound can fall between any two keys, so the comparison of a few ranges can miss those.
 
 import (
 	"context"
@@ -45,16 +45,19 @@ type rowDependency struct {
 	dependent    valueChange
 	prerequisite valueChange
 	constraint   string
+	// isIndirect is true if the rows of one of its tables have join columns instead of the key. Only two rows of that table with equal ones share a part.
+	isIndirect bool
 	// dependentKeys and prerequisiteKeys have the keys of those writes' rows, by value.
 	dependentKeys    map[string][][]string
 	prerequisiteKeys map[string][][]string
 }
 
-// listRowDependencies takes the result of listKeyColumns.
-func (d *Division) listRowDependencies(keyColumns map[uint32][]string) (dependencies []*rowDependency) {
+// listRowDependencies takes the columns that place each written row in a part. They are join columns for the tables in indirectOIDs.
+func (d *Division) listRowDependencies(keyColumns map[uint32][]string, indirectOIDs []uint32) (dependencies []*rowDependency) {
 	addDependency := func(dependent, prerequisite valueChange, kind string, table *catalog.Table, columns []string) {
 		dependencies = append(dependencies, &rowDependency{
-			dependent: dependent, prerequisite: prerequisite, constraint: fmt.Sprintf("%s (%s) of %s", kind, strings.Join(columns, ", "), table.QualifiedName),
+			isIndirect: slices.Contains(indirectOIDs, dependent.rootOID) || slices.Contains(indirectOIDs, prerequisite.rootOID),
+			dependent:  dependent, prerequisite: prerequisite, constraint: fmt.Sprintf("%s (%s) of %s", kind, strings.Join(columns, ", "), table.QualifiedName),
 			dependentKeys: map[string][][]string{}, prerequisiteKeys: map[string][][]string{},
 		})
 	}
@@ -71,7 +74,13 @@ func (d *Division) listRowDependencies(keyColumns map[uint32][]string) (dependen
 		}
 		for _, reference := range table.ForeignKeys {
 			referenced := d.tables.GetRoot(reference.ReferencedOID)
-			if referenced == nil || keyColumns[referenced.OID] == nil || joinsEqualKeys(reference, keyColumns[oid], keyColumns[referenced.OID]) {
+			if referenced == nil || keyColumns[referenced.OID] == nil {
+				continue
+			}
+			isIndirect := slices.Contains(indirectOIDs, oid)
+			isSamePart := isIndirect && referenced.OID != oid && sliceset.ContainsAll(keyColumns[oid], reference.Columns) ||
+				!isIndirect && !slices.Contains(indirectOIDs, referenced.OID) && joinsEqualKeys(reference, keyColumns[oid], keyColumns[referenced.OID])
+			if isSamePart {
 				continue
 			}
 			addDependency(valueChange{referenced.OID, reference.ReferencedColumns, false}, valueChange{oid, reference.Columns, false}, "foreign key", table, reference.Columns)
@@ -98,7 +107,18 @@ func (d *Division) verifyRowDependencies(ctx context.Context, transaction *execu
 	if err != nil {
 		return err
 	}
-	dependencies := d.listRowDependencies(keyColumns)
+	usesByOID, err := d.listTableUses()
+	if err != nil {
+		return err
+	}
+	var indirectOIDs []uint32
+	for oid, uses := range usesByOID {
+		if uses.target != nil && uses.isIndirect {
+			keyColumns[oid] = uses.joinedColumns
+			indirectOIDs = append(indirectOIDs, oid)
+		}
+	}
+	dependencies := d.listRowDependencies(keyColumns, indirectOIDs)
 	if len(dependencies) == 0 {
 		return nil
 	}
@@ -139,6 +159,9 @@ func (r *rowDependency) crossesParts(order keyOrder) bool {
 	for value, dependentKeys := range r.dependentKeys {
 		for _, prerequisiteKey := range r.prerequisiteKeys[value] {
 			isBefore := func(dependentKey []string) bool {
+				if r.isIndirect {
+					return r.dependent.rootOID != r.prerequisite.rootOID || !slices.Equal(dependentKey, prerequisiteKey)
+				}
 				result, isKnown := order.compareKeys(dependentKey, prerequisiteKey)
 				return !isKnown || result < 0
 			}

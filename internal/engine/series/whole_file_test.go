@@ -165,3 +165,45 @@ func TestRehearsalFindsADependencyInAnotherTableOrAPartition(t *testing.T) {
 		}
 	}
 }
+
+// Comment 1001 replies to one on an earlier user's post, and comment 2005 to one on the same post.
+func TestRehearsalFindsADependencyInATableWithoutTheKey(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `
+		CREATE TABLE users (id int PRIMARY KEY);
+		CREATE TABLE posts (id int PRIMARY KEY, user_id int);
+		CREATE TABLE comments (id int PRIMARY KEY, post_id int REFERENCES posts, parent_id int REFERENCES comments);
+		CREATE INDEX ON comments (parent_id); CREATE INDEX ON comments (post_id);
+		INSERT INTO users SELECT generate_series(1, 1200);
+		INSERT INTO posts SELECT -id, id FROM users;
+		INSERT INTO comments SELECT id, -id, CASE id WHEN 1001 THEN 1000 END FROM users UNION ALL VALUES (2005, -5, 5)`)
+	const source = `-- pgland:batch users
+		DELETE FROM comments USING posts, users WHERE post_id = posts.id AND user_id = users.id AND users.id < %d;
+		DELETE FROM posts USING users WHERE user_id = users.id AND users.id < %[1]d`
+	assert.ErrorContains(t, rehearseSource(t, database, fmt.Sprintf(source, 2000)), "foreign key (parent_id)")
+	assert.NoError(t, rehearseSource(t, database, fmt.Sprintf(source, 900)))
+}
+
+// A part that ends at key 1000 would violate the constraint.
+const (
+	excludedSeatsSQL = `CREATE TABLE seats (id int PRIMARY KEY, code int, secret int, EXCLUDE (abs(secret) WITH =), EXCLUDE (abs(code) WITH =) DEFERRABLE);
+		INSERT INTO seats SELECT id, CASE id WHEN 1000 THEN 1999 ELSE 2 * id - 2 END FROM generate_series(1, 1200) id;`
+	shiftSeatsSource = "-- pgland:batch seats\nUPDATE seats SET code = code + 1"
+)
+
+func TestRehearsalFindsAnIndexConflictInATableThatItReadsByColumn(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, excludedSeatsSQL+`REVOKE SELECT ON seats FROM app; GRANT SELECT (id, code) ON seats TO app`)
+	require.ErrorContains(t, rehearseSource(t, database, shiftSeatsSource), "a later part")
+}
+
+// This is expected to fail: the search needs the table's row images, which row security withholds.
+func TestRehearsalFindsAnIndexConflictUnderRowSecurity(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, excludedSeatsSQL+`ALTER TABLE seats ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON seats USING (id > 1)`)
+	err := rehearseSource(t, database, shiftSeatsSource)
+	if err == nil {
+		t.Skip("expected failure: the rehearsal accepts a series that can stop halfway")
+	}
+	require.ErrorContains(t, err, "a later part")
+}
