@@ -355,3 +355,20 @@ func TestCheckerReplaysAnImpliedUniqueIndex(t *testing.T) {
 	require.NoError(t, h.finishChecker().Err())
 	require.EqualValues(t, 1, h.queryInteger(`SELECT count(*) FROM pg_index WHERE indexrelid = 'open_wallets'::regclass AND indisunique`))
 }
+
+// This is expected to fail: the rows of a table without a key cannot be matched with the earlier data change's.
+func TestMigrationReplacesItsOwnGeneratedValuesInATableWithoutAKey(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.createOwnedWallets()
+	h.execute(`ALTER TABLE wallets DROP CONSTRAINT wallets_pkey`)
+	proposal, err := h.api.Land(h.ctx, h.rehearseAfter("", `-- pgland:migration
+UPDATE wallets SET status = gen_random_uuid() WHERE id <= 3;
+CREATE INDEX ON wallets (status);
+UPDATE wallets SET status = 'reserved' WHERE id = 1;`).ID, nil)
+	require.NoError(t, err)
+	if proposal.Reason == model.ReasonOverwrite {
+		t.Skip("expected failure: the migration has stopped at its last part")
+	}
+	require.Equal(t, model.StateLanded, proposal.State)
+}

@@ -9,3 +9,8 @@
 **Cost.** A transaction that only replaces rows on both sides of the bound also stops the series.
 
 **Tests.** The test of key changes in `test/series_key_change_test.go`, whose case of two reinserted keys now expects `drift`.
+
+## Lists with a `uuid` or a text
+
+Reading the code showed that this rule did not apply if `list_id` was a `uuid` or a text. It now applies within each list, so it stops a series only if that list has one of its bounds. Pairing the keys of different lists would stop it at each replacement of an order's rows.
+`TestReorderedListWithARandomKeyStopsASeriesOnlyAtItsBound` in internal/engine/series shows it.

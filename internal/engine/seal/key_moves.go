@@ -45,6 +45,9 @@ type MoveSource struct {
 	LastOID uint32
 	// CanReplaceKey, if not nil, selects the inserted keys that count as moved if their transaction deletes another key.
 	CanReplaceKey func(key []string) bool
+	// IsListPosition replaces CanReplaceKey for a key of several columns, whose last one is a position in a list.
+	// Keys of one list then count as moved if their transaction deletes and inserts several of them.
+	IsListPosition bool
 	// Identity, if set, names a unique key in the replica identity. Each write that adds or removes a value of it is a [RowChange].
 	Identity []string
 	// LacksOldKey is true if Identity does not include Columns. The source then has no [KeyMove], and each insert and update is a [RowChange].
@@ -333,7 +336,7 @@ func (w *tableWatch) addMoves(commit transaction, change *changefeed.Change) {
 			w.addMove(oldKey, w.readKey(change.Relation, change.New, oldKey))
 		}
 	case changefeed.OperationDelete:
-		if w.source.CanReplaceKey != nil {
+		if w.source.CanReplaceKey != nil || w.source.IsListPosition {
 			w.deletedKeys = append(w.deletedKeys, w.readKey(change.Relation, change.Old, nil))
 		}
 		if w.source.LastOID != 0 {
@@ -342,7 +345,7 @@ func (w *tableWatch) addMoves(commit transaction, change *changefeed.Change) {
 			w.deletion.key = w.readKey(change.Relation, change.Old, nil)
 		}
 	case changefeed.OperationInsert:
-		if w.source.CanReplaceKey != nil {
+		if w.source.CanReplaceKey != nil || w.source.IsListPosition {
 			w.insertedKeys = append(w.insertedKeys, w.readKey(change.Relation, change.New, nil))
 		}
 		if deletion.key != nil && deletion.transactionID == commit.id && deletion.leafOID != change.RelationOID {
@@ -373,7 +376,7 @@ func (w *MoveWatch) endTransaction() {
 func (w *tableWatch) addReplacedKeys() {
 	deletedKeys, insertedKeys := w.deletedKeys, w.insertedKeys
 	w.deletedKeys, w.insertedKeys = nil, nil
-	if len(deletedKeys) == 0 || len(insertedKeys) == 0 || w.source.CanReplaceKey == nil {
+	if len(deletedKeys) == 0 || len(insertedKeys) == 0 {
 		return
 	}
 	netCounts := map[string]int{}
@@ -384,16 +387,22 @@ func (w *tableWatch) addReplacedKeys() {
 		netCounts[strings.Join(key, "\x00")]++
 	}
 	// Rows can also exchange their keys, as when a list is deleted and inserted in another order.
-	var firstReusedKey []string
+	firstReusedKeys := map[string][]string{}
 	for _, key := range insertedKeys {
-		if key == nil || netCounts[strings.Join(key, "\x00")] != 0 || !w.source.CanReplaceKey(key) {
+		if key == nil || netCounts[strings.Join(key, "\x00")] != 0 || w.source.CanReplaceKey != nil && !w.source.CanReplaceKey(key) {
 			continue
 		}
-		if firstReusedKey == nil {
-			firstReusedKey = key
-		} else if !slices.Equal(key, firstReusedKey) {
-			w.addMove(firstReusedKey, key)
+		list := ""
+		if w.source.IsListPosition {
+			list = strings.Join(key[:len(key)-1], "\x00")
 		}
+		if firstReusedKeys[list] == nil {
+			firstReusedKeys[list] = key
+		}
+		w.addMove(firstReusedKeys[list], key)
+	}
+	if w.source.CanReplaceKey == nil {
+		return
 	}
 	deletedKeys = slices.DeleteFunc(deletedKeys, func(key []string) bool { return key == nil || netCounts[strings.Join(key, "\x00")] >= 0 })
 	insertedKeys = slices.DeleteFunc(insertedKeys, func(key []string) bool {

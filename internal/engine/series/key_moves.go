@@ -43,6 +43,8 @@ type MoveGuard struct {
 
 	mutex sync.Mutex
 	order keyOrder
+	// hasListKey is the result of that function for the batch table.
+	hasListKey bool
 	// shownColumns has the key's columns in each table of which the role can read every key.
 	shownColumns map[string][]string
 	// isIndirect has each [listDefinition.IsIndirect], by table.
@@ -82,6 +84,7 @@ func (g *MoveGuard) SetDivision(ctx context.Context, querier catalog.Querier, di
 	}
 	if g.order == nil { // The series stops if the key's definition changes.
 		g.order = newKeyOrder(division.table)
+		g.hasListKey = hasListKey(division.table)
 	}
 	g.mutex.Unlock()
 	if definitions == nil {
@@ -117,8 +120,12 @@ func (g *MoveGuard) setSources(division *Division, definitions []listDefinition)
 		for _, leaf := range division.tables.ListLeaves(table.OID) {
 			source.Leaves = append(source.Leaves, leaf.OID)
 		}
-		if isOrdered && !hasRandomKey && !definition.IsIndirect {
+		switch {
+		case definition.IsIndirect:
+		case isOrdered && !hasRandomKey:
 			source.CanReplaceKey = g.isUpToEnd
+		default:
+			source.IsListPosition = g.hasListKey
 		}
 		g.isIndirect[definition.Table] = definition.IsIndirect
 		g.shownColumns[definition.Table] = nil
@@ -268,6 +275,9 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 	for _, move := range moves {
 		var source, target region
 		if !g.isIndirect[move.Table] {
+			if g.hasListKey && isWithinUndividedList(move, current) {
+				continue
+			}
 			source = g.locateKey(move.Old, current)
 			target = g.locateKey(move.New, current)
 		}
@@ -306,6 +316,13 @@ func (g *MoveGuard) judgeMoves(moves []seal.KeyMove, unknownTable string, curren
 	}
 	refusal.Message += ", so the series could change a row twice or miss it"
 	return refusal
+}
+
+// isWithinUndividedList reports whether move changes only the last column of a key, in a list that has no bound of current.
+func isWithinUndividedList(move seal.KeyMove, current KeyRange) bool {
+	list := move.Old[:len(move.Old)-1]
+	isInList := func(key []string) bool { return key != nil && slices.Equal(key[:len(list)], list) }
+	return isInList(move.New) && !slices.ContainsFunc([][]string{current.Lower, current.Upper, current.End}, isInList)
 }
 
 // region is the position of a key relative to the current part.

@@ -1,6 +1,8 @@
 package series
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -19,6 +21,18 @@ func newKeyOrder(table *catalog.Table) (order keyOrder) {
 		order = append(order, filter.GetClass(typeOID))
 	}
 	return order
+}
+
+// hasListKey reports whether the key of table ends with a number, after columns in which a value has only one text.
+func hasListKey(table *catalog.Table) bool {
+	order := newKeyOrder(table)
+	for _, name := range table.Key[:len(order)-1] {
+		column := table.Columns[table.FindColumn(name)]
+		if !column.IsDeterministic || !slices.Contains([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID}, column.TypeOID) {
+			return false
+		}
+	}
+	return len(order) > 1 && order[len(order)-1] == filter.ClassNumber
 }
 
 // compareKeys returns false if a column whose order only PostgreSQL knows, such as one of text, decides.
