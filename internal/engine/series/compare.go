@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/engine/execution"
+	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/engine/rehearsal"
 	"github.com/pgland/pgland/internal/engine/resultdigest"
 	"github.com/pgland/pgland/internal/sql/catalog"
@@ -49,7 +51,32 @@ func (d *Division) Rehearse(ctx context.Context, session *execution.Session, val
 	if err == nil && !isRepeated {
 		return nil, d.newRefusal("the file", d.file.Batch.Line, errors.New("a second execution of it fails, so it cannot be compared with its parts"))
 	}
-	return rehearsed, err
+	if err == nil && rehearsed.FailedCheck == nil {
+		err = d.verifyRebuiltTables(rehearsed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rehearsed, nil
+}
+
+// verifyRebuiltTables returns a *model.Refusal if the overwrite rule needs the number of a table's deleted rows, which is known only for the whole file.
+func (d *Division) verifyRebuiltTables(rehearsed *rehearsal.Rehearsal) error {
+	for _, counts := range rehearsed.Result.Tables {
+		baseline := rehearsed.Evidence.Baseline[counts.Table]
+		if baseline == nil || baseline.RebuiltRowCount == 0 || baseline.HasReplacedRows {
+			continue
+		}
+		table := d.tables.GetTable(baseline.OID)
+		if slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return rehearsed.Program.Overwrites.IsProtected(table, column) }) {
+			return &model.Refusal{
+				Reason: model.ReasonOverwrite, Line: d.file.Batch.Line, Table: counts.Table,
+				Message: fmt.Sprintf("the file deletes rows of %s and inserts others that do not repeat their unique keys, so a part could restore a row that someone deletes before it lands", counts.Table),
+				Hint:    fmt.Sprintf("To allow that, add `%s`. Or update those rows, or remove `-- pgland:batch` to land the file atomically.", overwrite.FormatDirective(counts.Table, "")),
+			}
+		}
+	}
+	return nil
 }
 
 // compareParts returns a *model.Refusal unless executing the file in parts gives the rows,

@@ -1,6 +1,7 @@
 package series_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -33,4 +34,17 @@ func TestOverwriteGuaranteeInASeries(t *testing.T) {
 		}
 		return nil
 	}})
+}
+
+// A part would insert the rollup of an account again after a customer had deleted it.
+func TestSeriesThatRebuildsRowsUnderOtherKeysNeedsTheDirective(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 50);
+		CREATE TABLE rollups (id serial PRIMARY KEY, account_id int); INSERT INTO rollups (account_id) TABLE accounts;
+		CREATE TABLE totals (account_id int PRIMARY KEY); INSERT INTO totals TABLE accounts`)
+	const rebuildFormat = "DELETE FROM %s USING accounts a WHERE a.id = account_id; INSERT INTO %[1]s (account_id) SELECT id FROM accounts"
+	const directive = "-- pgland:overwrite public.rollups.*"
+	require.ErrorContains(t, rehearseSource(t, database, batchAccounts+fmt.Sprintf(rebuildFormat, "rollups")), "could restore a row")
+	require.NoError(t, rehearseSource(t, database, directive+"\n"+batchAccounts+fmt.Sprintf(rebuildFormat, "rollups")))
+	require.NoError(t, rehearseSource(t, database, batchAccounts+fmt.Sprintf(rebuildFormat, "totals")))
 }
