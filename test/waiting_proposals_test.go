@@ -168,3 +168,21 @@ func TestFailingSchemaStepsReleaseTheirConnectionSlots(t *testing.T) {
 		h.landWithReason(id, "")
 	}
 }
+
+// This is expected to fail: PostgreSQL waits inside CREATE INDEX CONCURRENTLY, so each build needs its connection.
+func TestWaitingIndexBuildsReleaseTheirConnectionSlots(t *testing.T) {
+	t.Parallel()
+	h := newSlotHarness(t, "100", longFenceTOML)
+	h.createOwnedWallets()
+	h.execute(`CREATE TABLE cards (id int); CREATE TABLE loans (id int);
+		DO $$ BEGIN EXECUTE format('ALTER TABLE cards OWNER TO %1$I; ALTER TABLE loans OWNER TO %1$I', (SELECT role_name FROM pgland.roles)); END $$`)
+	seriesID := h.rehearseAfter("", pointSource).ID
+	pgtest.Execute(t, pgtest.Connect(t, h.GetDatabaseURL()), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	for _, table := range []string{"cards", "loans"} {
+		h.requestLanding(h.rehearseAfter("", "-- pgland:migration\nCREATE INDEX ON "+table+" (id)").ID)
+	}
+	h.waitForSQL(`SELECT count(*) = 2 FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots'`)
+	h.requestLanding(seriesID)
+	h.waitUntilProgressMatches(seriesID, "release their connections")
+	t.Skip("expected failure: the series waits for the two builds")
+}

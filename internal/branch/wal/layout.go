@@ -4,7 +4,7 @@
 // [Receive] streams the WAL into a [Log], a byte string that follows one
 // [History] of timelines. A [Sender] serves the Log to a standby or to another
 // host. [Log.WriteSegments] and [Log.WriteCheckpoint] prepare the pg_wal directory
-// of a private copy of the database.
+// of a private copy of the database. [ScanRecords] reads a server's records without storing them.
 //
 // The package knows the formats of page headers, record headers and the start
 // of pg_control in PostgreSQL 17 and 18. It never interprets a change.

@@ -42,18 +42,14 @@ type Record struct {
 	MainData    []byte
 }
 
+// IsCommit reports whether r is the commit of the transaction with its TransactionID.
+func (r Record) IsCommit() bool {
+	return r.Manager == transactionManager && r.Info&infoOperationMask == infoCommit
+}
+
 // ScanRecords calls visit for each record from the page of start up to the flush position of the server at config, across timelines.
 func ScanRecords(ctx context.Context, config *pgconn.Config, start LSN, visit func(Record)) error {
-	connection, err := Connect(ctx, config)
-	if err != nil {
-		return err
-	}
-	var history History
-	identity, err := Identify(ctx, connection)
-	if err == nil {
-		history, err = FetchHistory(ctx, connection, identity)
-	}
-	_ = connection.Close(ctx) // Its results are complete.
+	identity, history, err := fetchIdentity(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -82,6 +78,22 @@ func ScanRecords(ctx context.Context, config *pgconn.Config, start LSN, visit fu
 		}
 	}
 	return nil
+}
+
+func fetchIdentity(ctx context.Context, config *pgconn.Config) (Identity, History, error) {
+	ctx, cancel := context.WithTimeout(ctx, upstreamTimeout)
+	defer cancel()
+	connection, err := Connect(ctx, config)
+	if err != nil {
+		return Identity{}, History{}, err
+	}
+	defer connection.Close(ctx)
+	identity, err := Identify(ctx, connection)
+	if err != nil {
+		return Identity{}, History{}, err
+	}
+	history, err := FetchHistory(ctx, connection, identity)
+	return identity, history, err
 }
 
 // recordScanner assembles the records of consecutive pages.

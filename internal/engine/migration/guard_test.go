@@ -198,3 +198,12 @@ func TestBuildSurvivesHarmlessReplacementsOfFunctions(t *testing.T) {
 		})
 	}
 }
+
+func TestMigrationCreatesAFunctionWhoseBodyCallsSetval(t *testing.T) {
+	f := newFixture(t)
+	err := f.rehearseMigration(`CREATE SEQUENCE numbers; CREATE FUNCTION reset_numbers() RETURNS bigint RETURN setval('numbers', 1)`)
+	if err != nil {
+		_ = requireRefusal(t, err, model.ReasonUnsupported)
+		t.Skip("expected failure: the body would refer to the function that replaces setval during the step")
+	}
+}

@@ -96,14 +96,50 @@ func (w *writeCounts) addInserts(rowCount int, identity []byte) {
 // writeCounter takes the records of the WAL in their order.
 type writeCounter struct {
 	leavesByFileNode map[uint32]leafLayout
-	// topTransactionIDs is by the ID of a subtransaction.
+	tables           []string
+	// topTransactionIDs is by the ID of a subtransaction, and subtransactionIDs is its inverse.
 	topTransactionIDs map[uint32]uint32
+	subtransactionIDs map[uint32][]uint32
 	counts            map[tableTransaction]writeCounts
+}
+
+func newWriteCounter(leaves []leafLayout) *writeCounter {
+	counter := &writeCounter{
+		leavesByFileNode: map[uint32]leafLayout{}, topTransactionIDs: map[uint32]uint32{}, subtransactionIDs: map[uint32][]uint32{}, counts: map[tableTransaction]writeCounts{},
+	}
+	for _, leaf := range leaves {
+		counter.leavesByFileNode[leaf.FileNode] = leaf
+		counter.tables = append(counter.tables, leaf.Table)
+	}
+	counter.tables = slices.Compact(slices.Sorted(slices.Values(counter.tables)))
+	return counter
+}
+
+// addCommit keeps the counts of a transaction only if it can have moved a row.
+func (c *writeCounter) addCommit(transactionID uint32) {
+	for _, subtransactionID := range c.subtransactionIDs[transactionID] {
+		delete(c.topTransactionIDs, subtransactionID)
+	}
+	delete(c.subtransactionIDs, transactionID)
+	for _, table := range c.tables {
+		key := tableTransaction{table: table, transactionID: transactionID}
+		if counts := c.counts[key]; counts.hasKeyUpdate || counts.hasTruncation || min(counts.insertCount, counts.deleteCount) > 0 {
+			counts.deletedIdentities = nil
+			c.counts[key] = counts
+		} else {
+			delete(c.counts, key)
+		}
+	}
 }
 
 func (c *writeCounter) addRecord(record wal.Record) {
 	if record.TopTransactionID != 0 {
 		c.topTransactionIDs[record.TransactionID] = record.TopTransactionID
+		c.subtransactionIDs[record.TopTransactionID] = append(c.subtransactionIDs[record.TopTransactionID], record.TransactionID)
+	}
+	if record.IsCommit() {
+		c.addCommit(record.TransactionID)
+		return
 	}
 	operation := record.Info & heapOperationMask
 	if record.Manager == managerHeap && operation == heapTruncate {

@@ -125,10 +125,7 @@ func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, prese
 		return nil, err
 	}
 	config.RuntimeParams["application_name"] = "pgland_series_wal"
-	counter := writeCounter{leavesByFileNode: map[uint32]leafLayout{}, topTransactionIDs: map[uint32]uint32{}, counts: map[tableTransaction]writeCounts{}}
-	for _, leaf := range slices.Concat(stored.Leaves, present.Leaves) {
-		counter.leavesByFileNode[leaf.FileNode] = leaf
-	}
+	counter := newWriteCounter(slices.Concat(stored.Leaves, present.Leaves))
 	return counter.counts, wal.ScanRecords(ctx, &config.Config, stored.RestartLSN, counter.addRecord)
 }
 
