@@ -3,6 +3,7 @@ package shadow
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -148,7 +149,7 @@ func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) er
 		return err
 	}
 	isShrunk, err := s.shrinkTables(ctx, control, jobID)
-	if !isShrunk {
+	if !isShrunk || s.hasStartingDump(ctx) {
 		return err
 	}
 	_, err = control.Exec(ctx, `SELECT pgland_shadow.drop_job($1)`, jobID)
@@ -156,4 +157,12 @@ func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) er
 		_, err = s.startRewrites(ctx, control, jobID, false)
 	}
 	return err
+}
+
+// hasStartingDump is true if a pg_dump on any node may have listed a job's tables, and has yet to lock them.
+func (s *Stager) hasStartingDump(ctx context.Context) bool {
+	nodes := s.listNodes()
+	defer nodes.close()
+	nodes.surveyNodes(ctx)
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.state != nil && n.state.StartingDump != "" })
 }

@@ -1,137 +1,173 @@
 package shadow
 
-// PostgreSQL runs the cascades of a statement level by level, and within a level row by row, between the triggers.
-// Staging runs them depth first, each for all rows. That gives the same result if:
+// The consequences of a statement are its foreign key actions and checks, and the writes of its triggers. PostgreSQL runs
+// them row by row, and staging runs each for all rows. These rules leave only statements for which no order can matter:
 //
-//  1. Of two writes or foreign key checks of one table, either the order does not matter, or the first has a lower level.
-//  2. A trigger action reads no table that the statement's consequences write, except by cascades that precede each of its calls.
-//  3. The same holds for its target, which other actions may write only if all add to columns that nothing reads in between.
+//  1. If a consequence writes a table, all writes of that table by the statement and its consequences are inserts,
+//     or all are deletes by the statement and by cascades, or they are one SET NULL, or the actions of the triggers
+//     that one write fires. trigger_order.go has the rules for a row that several calls of such actions reach.
+//  2. No trigger reads a table that a consequence writes. checkFunctionTables enforces that for its queries.
+//  3. No foreign key is checked against rows that a consequence inserts, or after one has removed references.
 //
-// The writes of a batch loop, and those of a statement with an action in a BEFORE trigger, count as consequences.
+// The statement's own writes precede all consequences. Those of a batch loop do not, and neither do
+// those of a statement with a write in a BEFORE trigger.
 
 import (
-	"context"
-	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/pgland/pgland/internal/engine/shadow/routine"
 	"github.com/pgland/pgland/internal/engine/shadow/unsupported"
-	"github.com/pgland/pgland/internal/sql/analyzer"
 	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// unorderedLevel is the level of a trigger action and its cascades, whose calls interleave with all others.
-const unorderedLevel = math.MaxInt32
+// writeCause says what executes an UPDATE or a DELETE.
+type writeCause int
+
+const (
+	causeStatement writeCause = iota
+	causeForeignKey
+	causeTrigger
+)
 
 // statementOrder describes the current statement of the file, with its consequences.
 type statementOrder struct {
 	// firstPosition is that of the statement itself.
 	firstPosition int
-	// cascadeLevel is 0 for the statement, the number of cascades that lead to the current write, or at least unorderedLevel.
-	cascadeLevel int64
-	// isInterleaved is true if a consequence can run before the statement has written all its rows.
+	// cause is that of the current write.
+	cause          writeCause
+	triggerInserts []triggerInsert
+	// isInterleaved is true if an update or a delete of a consequence can run before the statement has written all its rows.
 	isInterleaved bool
 	// isInBeforeTrigger is true while the inserts of a BEFORE trigger are added.
 	isInBeforeTrigger bool
-	// hasIntendedOrder is analyzedSQL.hasIntendedOrder for any write of the statement.
-	hasIntendedOrder bool
+	// hasSortedInput is analyzedSQL.hasSortedInput for any write of the statement.
+	hasSortedInput bool
 }
 
-// listStatementWrites returns the writes of the own rows of root by the current statement and its consequences.
-func (p *planner) listStatementWrites(root *catalog.Table) []ownWrite {
-	t := p.findTable(root.OID)
+// triggerInsert is an INSERT in a trigger. isBefore has the meaning that it has in triggerAction.
+type triggerInsert struct {
+	target   *table
+	isBefore bool
+}
+
+// tableWrites is what the current statement and its consequences have done to one table so far.
+type tableWrites struct {
+	ownWrites []ownWrite
+	// hasInserts is also true for those of triggers.
+	hasInserts        bool
+	hasTriggerInserts bool
+	hasEarlyInserts   bool
+}
+
+func (p *planner) describeWrites(rootOID uint32) (writes tableWrites) {
+	t := p.findTable(rootOID)
 	if t == nil {
-		return nil
+		return writes
 	}
-	return slices.DeleteFunc(slices.Clone(t.ownWrites), func(write ownWrite) bool { return write.position < p.firstPosition })
+	writes.ownWrites = slices.DeleteFunc(slices.Clone(t.ownWrites), func(write ownWrite) bool { return write.position < p.firstPosition })
+	writes.hasInserts = slices.ContainsFunc(t.fragments, func(added *fragment) bool { return added.lastPosition >= p.firstPosition })
+	writes.hasEarlyInserts = slices.Contains(p.triggerInserts, triggerInsert{target: t, isBefore: true})
+	writes.hasTriggerInserts = writes.hasEarlyInserts || slices.Contains(p.triggerInserts, triggerInsert{target: t})
+	return writes
 }
 
-// checkCascadeOrder enforces rule 1 for the action or the check of key, which follows the deletes of p.cascadeLevel.
-// A check that precedes a write needs no rule, because it then finds more rows.
-func (p *planner) checkCascadeOrder(ctx context.Context, key foreignKey, child *catalog.Table) error {
-	for _, write := range p.listStatementWrites(child) {
-		isOrdered := !p.isInterleaved && (write.cascadeLevel == 0 || (write.cascadeLevel <= p.cascadeLevel && p.cascadeLevel < unorderedLevel))
-		if isOrdered {
-			continue
+func (w tableWrites) isEmpty() bool { return len(w.ownWrites) == 0 && !w.hasInserts }
+
+func (w tableWrites) hasCause(cause writeCause) bool {
+	return slices.ContainsFunc(w.ownWrites, func(write ownWrite) bool { return write.cause == cause })
+}
+
+func (w tableWrites) hasConsequence() bool {
+	return w.hasTriggerInserts || w.hasCause(causeForeignKey) || w.hasCause(causeTrigger)
+}
+
+// isOfOneKind is rule 1, apart from the position of trigger actions.
+func (w tableWrites) isOfOneKind(isInterleaved bool) bool {
+	switch {
+	case w.hasInserts:
+		return len(w.ownWrites) == 0
+	case w.hasCause(causeTrigger):
+		return !w.hasCause(causeStatement) && !w.hasCause(causeForeignKey)
+	case w.hasCause(causeStatement) && isInterleaved:
+		return false
+	}
+	return len(w.ownWrites) == 1 || !slices.ContainsFunc(w.ownWrites, func(write ownWrite) bool { return len(write.columns) > 0 })
+}
+
+func newOrderRestriction(remedy, tableName string) error {
+	return unsupported.New(remedy+" "+unsupported.UseRanges, "what happens to %s can depend on the order of its cascades, triggers and batches", tableName)
+}
+
+const (
+	writeReferencesFirst = "Delete or update the referencing rows first, with a separate statement."
+	writeOneTable        = "Use statements whose triggers do not use the tables that other triggers or cascades write."
+)
+
+// checkConsequences follows the writes of each position.
+func (p *planner) checkConsequences() error {
+	for _, t := range p.tables {
+		writes := p.describeWrites(t.OID)
+		switch {
+		case !writes.hasConsequence() || writes.isOfOneKind(p.isInterleaved):
+		case writes.hasCause(causeForeignKey):
+			return newOrderRestriction(writeReferencesFirst, t.QualifiedName)
+		default:
+			return newOrderRestriction(writeOneTable, t.QualifiedName)
 		}
-		commutes, err := p.commutesWithKey(ctx, p.findTable(child.OID), write, key)
+		err := p.checkInsertOrder(t, writes)
 		if err != nil {
 			return err
 		}
-		if !commutes {
-			return unsupported.New("Delete or update the referencing rows first, with a separate statement.",
-				"what happens to %s can depend on the order of its cascades, triggers and batches", child.QualifiedName)
-		}
-	}
-	return nil
-}
-
-// commutesWithKey is true if the result is the same whether write of child precedes or follows the action or the check of key.
-func (p *planner) commutesWithKey(ctx context.Context, child *table, write ownWrite, key foreignKey) (bool, error) {
-	// PostgreSQL's order of a delete and a SET NULL of one level follows that of the parents' rows, and shows only in triggers.
-	isSameLevel := write.cascadeLevel == p.cascadeLevel+1 && p.cascadeLevel < unorderedLevel && !p.isInterleaved && p.isCascading(key)
-	switch {
-	case write.deletes && key.OnDelete == actionCascade:
-		return len(write.columns) == 0, nil
-	case child.includesColumn(write.columns, key.ChildColumns):
-		return false, nil
-	case !p.isCascading(key):
-		return !write.deletes, nil
-	case !isSameLevel && (write.deletes || key.OnDelete == actionCascade):
-		return false, nil
-	}
-	isRead, err := p.hasReadingTrigger(ctx, child, routine.Writes{
-		Updates: true, Deletes: write.deletes || key.OnDelete == actionCascade, AssignedColumns: slices.Concat(write.columns, key.ClearedColumns),
-	})
-	return !isRead, err
-}
-
-// checkActionOrder follows the last consequence of a statement, and enforces rules 2 and 3.
-func (p *planner) checkActionOrder(ctx context.Context) error {
-	if p.hasIntendedOrder && slices.ContainsFunc(p.generations, func(generated generation) bool {
-		return generated.position > p.firstPosition && !generated.isModificationTime
-	}) {
-		return errSortedGeneration
 	}
 	actions := slices.DeleteFunc(slices.Clone(p.triggerActions), func(action triggerAction) bool {
 		return action.position < p.firstPosition || !p.isActionExpected(action)
 	})
 	for _, action := range actions {
-		isObserved, err := p.hasObservedColumns(ctx, action)
-		if err != nil {
-			return err
-		}
-		isDependent := slices.ContainsFunc(action.ReadTables, func(read *catalog.Table) bool { return p.isWrittenBeside(action, read, true) })
-		// addSharedRowGuard covers the actions of one position.
-		sharesTarget := slices.ContainsFunc(actions, func(other triggerAction) bool {
-			return other.Target == action.Target && other.position != action.position
+		readsWrittenTable := slices.ContainsFunc(action.ReadTables, func(read *catalog.Table) bool {
+			writes := p.describeWrites(read.RootOID)
+			return writes.hasConsequence() || (p.isInterleaved && !writes.isEmpty())
 		})
-		isDependent = isDependent || p.isWrittenBeside(action, action.Target, false) || (sharesTarget && (isObserved || !action.IsAdditive))
-		if isDependent {
-			return unsupported.New(unsupported.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
+		sharesTarget := slices.ContainsFunc(actions, func(other triggerAction) bool {
+			return other != action && other.Target == action.Target && (other.position != action.position || !action.IsUpdateByKey)
+		})
+		if readsWrittenTable || sharesTarget {
+			return newOrderRestriction(writeOneTable, action.Target.QualifiedName)
 		}
 	}
 	return nil
 }
 
-// isWrittenBeside is true unless each write of root in the current statement precedes every call of action.
-// It ignores the writes of actions unless includesActions is true.
-func (p *planner) isWrittenBeside(action triggerAction, root *catalog.Table, includesActions bool) bool {
-	t := p.findTable(root.OID)
-	hasLateRows := t != nil && slices.ContainsFunc(t.fragments, func(added *fragment) bool {
-		return added.lastPosition >= p.firstPosition && (added.hasTriggerRows || p.isInterleaved)
-	})
-	return hasLateRows || slices.ContainsFunc(p.listStatementWrites(root), func(write ownWrite) bool {
-		if p.statementIndexes[write.position-1] == analyzer.InTrigger {
-			return includesActions
+// checkInsertOrder enforces rule 3 for the foreign keys of child, which has the given writes.
+func (p *planner) checkInsertOrder(child *table, writes tableWrites) error {
+	for _, key := range child.facts.ForeignKeys {
+		parent := p.program.Catalog.GetRoot(key.ParentOID)
+		isChecked := writes.hasInserts || slices.ContainsFunc(writes.ownWrites, func(write ownWrite) bool { return child.includesColumn(write.columns, key.ChildColumns) })
+		if !isChecked || parent == nil || p.program.Catalog.GetRoot(key.ChildOID) != child.Table || p.isDeferred(key) {
+			continue
 		}
-		// The triggers of a cascade's rows fire after all cascades of that level.
-		precedesCalls := write.position <= action.position && write.cascadeLevel <= action.cascadeLevel && action.cascadeLevel < unorderedLevel
-		return p.isInterleaved || (write.cascadeLevel > 0 && !precedesCalls)
-	})
+		parentWrites := p.describeWrites(parent.OID)
+		if parentWrites.hasTriggerInserts || (parentWrites.hasInserts && (p.isInterleaved || writes.hasEarlyInserts)) {
+			return unsupported.New("Make that constraint DEFERRABLE INITIALLY DEFERRED. "+unsupported.UseRanges,
+				"foreign key %s can depend on the order in which its triggers and batches insert into %s", key.Name, parent.QualifiedName)
+		}
+	}
+	return nil
+}
+
+// checkDeletionOrder enforces rule 3 for key, whose guard requires that no row of child references a deleted row.
+// A write that staging runs later needs no rule, because the guard then finds more rows than PostgreSQL does.
+func (p *planner) checkDeletionOrder(key foreignKey, child *catalog.Table) error {
+	for _, write := range p.describeWrites(child.OID).ownWrites {
+		precedesCheck := write.cause == causeStatement && !p.isInterleaved
+		isEquivalent := key.OnDelete == actionCascade && write.cause != causeTrigger && len(write.columns) == 0
+		removesReferences := write.deletes || p.findTable(child.OID).includesColumn(write.columns, key.ChildColumns)
+		if removesReferences && !precedesCheck && !isEquivalent {
+			return newOrderRestriction(writeReferencesFirst, child.QualifiedName)
+		}
+	}
+	return nil
 }
 
 // checkUpsertTargets rejects a bound statement with ON CONFLICT and another write of that table.

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/internal/cluster/install/installtest"
 )
 
 func formatRowTrigger(name, event, body string) string {
@@ -33,6 +36,11 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 		usersSQL    = `CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users SELECT generate_series(1, 100);`
 		orderError  = "can depend on the order"
 		walletError = "reads public.wallets"
+
+		receiptsSQL  = `CREATE TABLE receipts (id int PRIMARY KEY); CREATE TABLE lines (id int PRIMARY KEY REFERENCES receipts);`
+		receiptSQL   = `INSERT INTO receipts VALUES (NEW.id);`
+		surchargeSQL = `IF NEW.id > 100 THEN INSERT INTO lines VALUES (NEW.id); END IF;`
+		issueSQL     = `INSERT INTO receipts SELECT id FROM bills`
 	)
 	formatChild := func(name, definitions, values string) string {
 		return fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, %s); INSERT INTO %[1]s SELECT id, %[3]s FROM users;`, name, definitions, values)
@@ -56,13 +64,13 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 		"sum of a trigger's rows":     {formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+sumSQL), paySQL, orderError},
 		"count of a statement's rows": {formatRowTrigger("recount", "AFTER UPDATE ON bills", countSQL), paySQL, ""},
 		"count of a batch's rows":     {formatRowTrigger("recount", "AFTER UPDATE ON bills", countSQL), payLoopSQL, orderError},
-		"count of a cascade's rows":   {usersSQL + formatOwned("reviews") + formatOwned("votes") + formatRecount("reviews"), purgeSQL, ""},
+		"count of a cascade's rows":   {usersSQL + formatOwned("reviews") + formatOwned("votes") + formatRecount("reviews"), purgeSQL, orderError},
 		"count of a later cascade's rows": {
 			usersSQL + formatOwned("reviews") + formatOwned("votes") + `UPDATE votes SET wallet_id = 0;` + formatRecount("votes"), purgeSQL, orderError,
 		},
 		"SET NULL and a deeper cascade": {
 			usersSQL + formatOwned("posts") + formatChild("comments", `post_id int REFERENCES posts ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`) +
-				formatRowTrigger("record_history", "AFTER UPDATE OR DELETE ON comments", `INSERT INTO postings (wallet_id, amount) VALUES (OLD.id, OLD.author_id);`), purgeSQL, "",
+				formatRowTrigger("record_history", "AFTER UPDATE OR DELETE ON comments", `INSERT INTO postings (wallet_id, amount) VALUES (OLD.id, OLD.author_id);`), purgeSQL, orderError,
 		},
 		"SET NULL and a cascade of one level": {
 			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`, `id, 101 - id`) +
@@ -70,7 +78,7 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 		},
 		"SET NULL and a cascade without a trigger": {
 			usersSQL + formatChild("comments", `owner_id int REFERENCES users ON DELETE CASCADE, author_id int REFERENCES users ON DELETE SET NULL`,
-				`id, CASE WHEN id < 9 THEN id WHEN id > 50 THEN id - 50 END`), purgeSQL, "",
+				`id, CASE WHEN id < 9 THEN id WHEN id > 50 THEN id - 50 END`), purgeSQL, orderError,
 		},
 		"credit of a row whose delete is observed": {
 			usersSQL + formatOwned("profiles") + `ALTER TABLE wallets ADD FOREIGN KEY (id) REFERENCES profiles ON DELETE CASCADE;` +
@@ -83,7 +91,36 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 			paySQL + ` FROM (SELECT id FROM bills ORDER BY id DESC) sorted WHERE sorted.id = bills.id`, "in the order of ORDER BY",
 		},
 		"two SET NULL": {
-			usersSQL + formatChild("comments", `editor_id int REFERENCES users ON DELETE SET NULL, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`), purgeSQL, "",
+			usersSQL + formatChild("comments", `editor_id int REFERENCES users ON DELETE SET NULL, author_id int REFERENCES users ON DELETE SET NULL`, `id, id`), purgeSQL, orderError,
+		},
+		"two cascades": {
+			usersSQL + formatOwned("posts") + formatChild("comments", `post_id int REFERENCES posts ON DELETE CASCADE, author_id int REFERENCES users ON DELETE CASCADE`, `id, 101 - id`) +
+				formatRowTrigger("record_history", "AFTER DELETE ON comments", `INSERT INTO postings (wallet_id) VALUES (OLD.id);`), purgeSQL, "",
+		},
+		"SET NULL and a cascade under a constraint": {
+			usersSQL + formatChild("tasks", `author_id int REFERENCES users ON DELETE CASCADE, reviewer_id int REFERENCES users ON DELETE SET NULL,
+				is_approved bool CHECK (NOT is_approved OR reviewer_id IS NOT NULL)`, `id, 101 - id, false`), purgeSQL, orderError,
+		},
+		"child before its parent": {receiptsSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", surchargeSQL+receiptSQL), paySQL, orderError},
+		"child before its parent, under a deferred key": {
+			receiptsSQL + `ALTER TABLE lines ALTER CONSTRAINT lines_id_fkey DEFERRABLE INITIALLY DEFERRED;` +
+				formatRowTrigger("pay", "AFTER UPDATE ON bills", surchargeSQL+receiptSQL), paySQL, "",
+		},
+		"child before the statement's row": {receiptsSQL + formatRowTrigger("charge", "BEFORE INSERT ON receipts", surchargeSQL), issueSQL, orderError},
+		"child after the statement's row":  {receiptsSQL + formatRowTrigger("charge", "AFTER INSERT ON receipts", `INSERT INTO lines VALUES (NEW.id);`), issueSQL, ""},
+		"parent after the statement's row": {
+			receiptsSQL + issueSQL + `;` + formatRowTrigger("issue", "AFTER INSERT ON lines", `IF NEW.id > 100 THEN `+receiptSQL+` END IF;`), `INSERT INTO lines SELECT id FROM bills`, orderError,
+		},
+		"unique value of a trigger's update": {
+			`UPDATE wallets SET balance = id * 10; ALTER TABLE wallets ADD UNIQUE (balance);` + formatRowTrigger("debit", "AFTER UPDATE ON bills", debitWalletSQL), paySQL, "unique or foreign key column",
+		},
+		"condition on a column that the target's trigger sets": {
+			`ALTER TABLE wallets ADD is_open bool DEFAULT true;` + formatRowTrigger("close_wallet", "BEFORE UPDATE ON wallets", `NEW.is_open := NEW.balance > 0;`) +
+				formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = balance - 100 WHERE id = NEW.wallet_id AND is_open;`), paySQL, "a column that it sets",
+		},
+		"delete that a trigger can skip": {
+			formatRowTrigger("keep_wallet", "BEFORE DELETE ON wallets", `INSERT INTO postings (wallet_id) VALUES (OLD.id); IF OLD.id > 1 THEN RETURN OLD; END IF;`) +
+				formatRowTrigger("remove_wallet", "AFTER UPDATE ON bills", `DELETE FROM wallets WHERE id = NEW.wallet_id;`), paySQL, "BEFORE DELETE",
 		},
 		"check above a cascade": {
 			usersSQL + formatOwned("orders") + formatChild("shipments", `order_id int REFERENCES orders ON DELETE CASCADE`, `id`) + formatOwned("addresses") +
@@ -152,12 +189,13 @@ func TestObservedUpdatesOfOneRowAreDeclinedUnlessTheyAreInterchangeable(t *testi
 			formatRowTrigger("pay", "AFTER UPDATE ON bills", `IF NEW.id <> 5 THEN `+debitWalletSQL+` END IF; IF NEW.id = 5 THEN `+countSQL+` END IF;`) +
 				formatRowTrigger("record", "AFTER UPDATE OF balance ON wallets", `INSERT INTO postings (wallet_id, amount) VALUES (NEW.id, NEW.posting_count);`), true,
 		},
-		"counter beside a constraint": {formatRowTrigger("pay", "AFTER UPDATE ON bills", debitWalletSQL+countSQL), false},
+		"counter beside a constraint": {formatRowTrigger("pay", "AFTER UPDATE ON bills", debitWalletSQL+`IF NEW.id > 100 THEN `+countSQL+` END IF;`), true},
+		"branch without a call":       {formatRowTrigger("pay", "AFTER UPDATE ON bills", `IF NEW.id > 1000 THEN `+creditSQL+` ELSE `+debitWalletSQL+` END IF;`), false},
 		"two inserts of one call": {
 			postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`; INSERT INTO postings (wallet_id, amount) VALUES (NEW.wallet_id, NEW.id / 100 * 2);`), true,
 		},
 		"two rows of one insert": {postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`, (NEW.wallet_id, NEW.id / 100 * 2);`), true},
-		"amounts of one sign":    {postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`;`), false},
+		"amounts of one sign":    {postingTriggerSQL + formatRowTrigger("pay", "AFTER UPDATE ON bills", postSQL+`;`), true},
 		"amounts of both signs": {
 			formatRowTrigger("pay", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = balance + (NEW.id - 50) WHERE id = NEW.wallet_id;`), true,
 		},
@@ -184,12 +222,59 @@ func TestUsualFormsOfACounterAreStaged(t *testing.T) {
 	t.Parallel()
 	for _, assignments := range []string{
 		`balance = balance - OLD.id + NEW.id * 2`, `balance = NEW.id + balance`,
-		`balance = CASE WHEN NEW.id > 50 THEN balance + NEW.id ELSE balance - 1 END`, `balance = balance + NEW.id, is_used = NEW.is_paid`,
+		`balance = balance + CASE WHEN NEW.id > 50 THEN NEW.id ELSE -1 END`, `balance = balance + NEW.id, used_at = now()`,
 	} {
 		t.Run(assignments, func(t *testing.T) {
-			f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD is_used bool; UPDATE bills SET wallet_id = 1 + id % 7;` +
+			f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD used_at timestamptz; UPDATE bills SET wallet_id = 1 + id % 7;` +
 				formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET `+assignments+` WHERE id = NEW.wallet_id;`)})
 			f.requireRestrictions(map[string]string{`UPDATE bills SET is_paid = true`: ""})
+		})
+	}
+}
+
+// Each wallet has one bill until a customer adds a second. The expected balance is that of plain SQL in another database.
+func TestDifferentAdditionsToOneRowAreStagedOnlyIfTheyAreExactAndUnobserved(t *testing.T) {
+	t.Parallel()
+	const (
+		centsSQL  = `ALTER TABLE wallets ALTER balance TYPE numeric(6, 2);`
+		domainSQL = `CREATE DOMAIN nonnegative AS int CHECK (VALUE >= 0);`
+		paySQL    = `UPDATE bills SET is_paid = true`
+		insertSQL = `INSERT INTO bills VALUES (501, 5, false)`
+	)
+	for name, test := range map[string]struct {
+		schema     string
+		value      string
+		isDeclined bool
+	}{
+		"integers":                {"", `balance + NEW.id`, false},
+		"cents":                   {centsSQL, `balance + NEW.id * 0.01`, false},
+		"no scale":                {`ALTER TABLE wallets ALTER balance TYPE numeric;`, `balance + NEW.id * 1.005`, false},
+		"plain index":             {`CREATE INDEX ON wallets (balance);`, `balance + NEW.id`, false},
+		"rounded to cents":        {centsSQL, `balance + NEW.id * 1.005`, true},
+		"rounded to an integer":   {"", `balance + NEW.id / 2.0`, true},
+		"floating-point amount":   {`ALTER TABLE wallets ALTER balance TYPE numeric;`, `balance + NEW.id::float8`, true},
+		"partial sum overflows":   {`ALTER TABLE wallets ALTER balance TYPE smallint;`, `balance + CASE NEW.id WHEN 5 THEN -30000 WHEN 501 THEN 32700 ELSE 0 END`, true},
+		"exceeds the precision":   {centsSQL, `balance + CASE NEW.id WHEN 5 THEN -9000 WHEN 501 THEN 9950 ELSE 0 END`, true},
+		"domain":                  {domainSQL + `ALTER TABLE wallets ALTER balance TYPE nonnegative;`, `balance + NEW.id`, true},
+		"generated column":        {domainSQL + `ALTER TABLE wallets ADD available nonnegative GENERATED ALWAYS AS (balance) STORED;`, `balance + NEW.id`, true},
+		"expression index":        {`CREATE INDEX ON wallets ((1 / balance));`, `balance + NEW.id`, true},
+		"product":                 {"", `balance * 2 + NEW.id`, true},
+		"product of equal values": {"", `balance * 2 + NEW.wallet_id`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			schemaSQL := billingSQL + test.schema + formatRowTrigger("pay", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = `+test.value+` WHERE id = NEW.wallet_id;`)
+			f := startScenario(t, scenario{schema: schemaSQL})
+			current := f.stage(f.submit("-- pgland:overwrite bills.is_paid\n" + paySQL))
+			f.write(insertSQL)
+			_, err := f.finish(current)
+			if test.isDeclined {
+				require.ErrorContains(t, err, "one row of public.wallets several times")
+				return
+			}
+			require.NoError(t, err)
+			serial := &fixture{Database: installtest.NewDatabase(t, schemaSQL+insertSQL+`;`+paySQL), t: t}
+			const balancesSQL = `SELECT array_agg(balance ORDER BY id) FROM wallets`
+			assert.Equal(t, serial.queryText(balancesSQL), f.queryText(balancesSQL))
 		})
 	}
 }

@@ -49,9 +49,14 @@ func (p *planner) addFileStatement(ctx context.Context, statement proposal.State
 		p.currentCopy.arrays = append(p.currentCopy.arrays, insert.SelectStmt.GetSelectStmt().ValuesLists[0].GetList().Items[1])
 		return nil
 	case insert != nil && len(p.currentCopy.arrays) > 0:
-		return p.addCopyInsert(ctx, node)
+		err = p.addCopyInsert(ctx, node)
+	default:
+		err = p.addStatement(ctx, statement.SQL)
 	}
-	return p.addStatement(ctx, statement.SQL)
+	for _, local := range p.locals {
+		local.hasCopyData = local.hasCopyData || local.Name == insert.GetRelation().GetRelname()
+	}
+	return err
 }
 
 func (p *planner) addCopyRowType(ctx context.Context, sql, name string) error {

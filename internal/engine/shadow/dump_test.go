@@ -161,3 +161,18 @@ func TestDumpOfAnotherTableWithInsertsDoesNotDelayTheSwap(t *testing.T) {
 	}
 	f.requireLanded(current)
 }
+
+func TestTablesOfAJobOutlastADumpThatHasYetToLockThem(t *testing.T) {
+	f := newFixture(t, "")
+	f.declareNoIncrementalReaders()
+	startCleanup, _ := f.landWithoutCleanup(addPoint)
+	dump := beginBareSnapshot(t, f.AppURL+"&application_name=pg_dump")
+	cleanup := pgtest.Connect(t, f.ServiceURL)
+	pgtest.Execute(t, cleanup, `SELECT pgland_shadow.detach_job(1)`)
+	_, err := cleanup.Exec(t.Context(), `SELECT pgland_shadow.drop_job(1)`)
+	require.ErrorContains(t, err, "pg_dump")
+	leader := startCleanup()
+	assert.True(t, leader.stager.HasStartingDump(t.Context()))
+	require.NoError(t, dump.Close(t.Context()))
+	leader.waitForCleanup()
+}

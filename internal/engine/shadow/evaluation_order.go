@@ -27,7 +27,8 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 		local := p.locals[relation.OID]
 		isOrdered := local != nil && (local.isSorted || local.hasWindowOrder)
 		readsOrderedTable = readsOrderedTable || isOrdered
-		analyzed.hasIntendedOrder = analyzed.hasIntendedOrder || (isOrdered && local.hasIntendedOrder)
+		analyzed.hasSortedInput = analyzed.hasSortedInput || (local != nil && local.isSorted)
+		analyzed.isConcatenated = analyzed.isConcatenated || (local != nil && local.isConcatenated)
 		if isOrdered || relation.Definition != "" {
 			inspector.orderedNames = append(inspector.orderedNames, relation.BoundName)
 		}
@@ -45,7 +46,7 @@ func (p *planner) inspectEvaluation(analyzed *analyzedSQL, analysis *relational.
 			p.reorderedSteps = addDistinct(p.reorderedSteps, p.step)
 		}
 		analyzed.hasSortedInput = analyzed.hasSortedInput || hasSortedInput(node)
-		analyzed.hasIntendedOrder = analyzed.hasIntendedOrder || hasIntendedOrder(node)
+		analyzed.isConcatenated = analyzed.isConcatenated || concatenatesRows(node)
 		syntax.Walk(node, func(part any) bool {
 			switch part := part.(type) {
 			case *pg.WindowDef:
@@ -77,25 +78,47 @@ func hasSortedInput(statement *pg.Node) (isFound bool) {
 	return isFound
 }
 
-func hasIntendedOrder(statement *pg.Node) (isFound bool) {
+// concatenatesRows is true if UNION ALL supplies rows of statement, and no grouping follows it.
+func concatenatesRows(statement *pg.Node) (isFound bool) {
+	commonTables := map[string][]*pg.Node{}
+	var visit func(node any) bool
 	syntax.Walk(statement, func(node any) bool {
-		query, _ := node.(*pg.SelectStmt)
-		hasDistinctOn := len(query.GetDistinctClause()) > 0 && query.DistinctClause[0].GetNode() != nil
-		isFound = isFound || (len(query.GetSortClause()) > 0 && !hasDistinctOn)
-		_, isLink := node.(*pg.SubLink)
-		return !isLink
+		common, isCommonTable := node.(*pg.CommonTableExpr)
+		if isCommonTable {
+			commonTables[common.Ctename] = append(commonTables[common.Ctename], common.Ctequery)
+		}
+		return true
 	})
+	visit = func(node any) bool {
+		switch node := node.(type) {
+		case *pg.SubLink, *pg.WithClause:
+			return false
+		case *pg.RangeVar:
+			queries := commonTables[node.Relname]
+			delete(commonTables, node.Relname)
+			syntax.Walk(&pg.List{Items: queries}, visit)
+		case *pg.SelectStmt:
+			isFound = isFound || node.All
+			return !groupsRows(node)
+		}
+		return true
+	}
+	syntax.Walk(statement, visit)
 	return isFound
 }
 
-var errSortedGeneration = unsupported.New("Remove ORDER BY if the order does not matter.", "its triggers generate identifiers or clock readings in the order of ORDER BY")
+var errSortedGeneration = unsupported.New("Remove ORDER BY if the order does not matter, and replace DISTINCT ON by a condition on row_number(). "+unsupported.UseRanges,
+	"its triggers generate identifiers or clock readings in the order of ORDER BY")
 
-// checkSortedModification takes the generations of an UPDATE, a DELETE or a MERGE, and of its triggers.
-func (p *planner) checkSortedModification(analyzed *analyzedSQL, generations []generation) error {
-	isSorted := analyzed.hasSortedInput || p.readsSortedRows(analyzed)
-	if slices.ContainsFunc(generations, func(generated generation) bool {
-		return !generated.isModificationTime && (analyzed.hasIntendedOrder || (isSorted && generated.isInUpdatedRow))
-	}) {
+// hasOrderedValues is true if one of generations shows the order of rows.
+func hasOrderedValues(generations []generation) bool {
+	return slices.ContainsFunc(generations, func(generated generation) bool { return !generated.isModificationTime })
+}
+
+// checkSortedConsequences follows the last consequence of a statement.
+func (p *planner) checkSortedConsequences() error {
+	generations := slices.DeleteFunc(slices.Clone(p.generations), func(generated generation) bool { return generated.position <= p.firstPosition })
+	if p.hasSortedInput && hasOrderedValues(generations) {
 		return errSortedGeneration
 	}
 	return nil
@@ -103,7 +126,26 @@ func (p *planner) checkSortedModification(analyzed *analyzedSQL, generations []g
 
 // recordRowOrder takes a write of the current statement.
 func (p *planner) recordRowOrder(analyzed *analyzedSQL) {
-	p.hasIntendedOrder = p.hasIntendedOrder || (analyzed.hasIntendedOrder && !p.isInConsequence)
+	p.hasSortedInput = p.hasSortedInput || (analyzed.hasSortedInput && !p.isInConsequence)
+}
+
+// checkInsertedOrder takes the placements of an insert that generates identifiers or clock readings.
+func (p *planner) checkInsertedOrder(analyzed *analyzedSQL, placements []*placement) error {
+	readsLines := slices.ContainsFunc(analyzed.ListReads(), func(read *relational.Read) bool { return p.locals[read.OID] != nil && p.locals[read.OID].hasCopyData })
+	isDivided := slices.ContainsFunc(placements, func(placed *placement) bool { return !placed.owner.hasOneKey() })
+	switch {
+	case analyzed.isIndivisible:
+		return nil
+	case p.readsSortedRows(analyzed):
+		return unsupported.New("Remove ORDER BY if the order does not matter.", "it generates identifiers or clock readings in the order of an earlier ORDER BY")
+	case analyzed.isConcatenated:
+		return unsupported.New("Add ORDER BY, or join each row to its variants with CROSS JOIN LATERAL (VALUES ...).",
+			"it generates identifiers or clock readings in the order of UNION ALL, or of the statements that fill a temporary table")
+	case readsLines && isDivided && len(analyzed.ListReads()) > 1:
+		return unsupported.New("Insert the rows that the UPDATE returns, through WITH, or add ORDER BY.",
+			"it joins the lines of COPY, and generates identifiers or clock readings in their order")
+	}
+	return nil
 }
 
 func (p *planner) readsSortedRows(analyzed *analyzedSQL) bool {

@@ -76,7 +76,7 @@ func TestStepsThatDependOnAnEarlierOrderAreDeclined(t *testing.T) {
 		sortSQL + updateSQL + `(SELECT (array_agg(id ORDER BY id))[1] FROM sorted)`:                                     "",
 		sortSQL + updateSQL + `(SELECT row_number() OVER (ORDER BY id) FROM sorted)`:                                    "",
 		sortSQL + updateSQL + `(SELECT count(*) OVER () FROM sorted)`:                                                   "",
-		`INSERT INTO checked_entries SELECT id FROM items`:                                                              "",
+		`INSERT INTO checked_entries SELECT id FROM items`:                                                              "several times",
 		`INSERT INTO unchecked_entries SELECT id FROM items ORDER BY value`:                                             "",
 		incrementSQL + `INSERT INTO checked_entries VALUES (9); INSERT INTO unchecked_entries VALUES (9), (-5), (1)`:    "",
 	} {

@@ -1,5 +1,7 @@
 package shadow
 
+import "context"
+
 // DivideRounds gives each later job three workers, which divide every round of two or more keys, and a locking round.
 func (s *Stager) DivideRounds() {
 	s.Config.WorkerCount = 3
@@ -43,3 +45,13 @@ func (s *Stager) MakeCopiesLong(rowCount int, afterPass func()) {
 func (s *Stager) ExchangeEarly() {
 	s.adjustLimits = func(limits *sizeLimits) { limits.minEarlyExchangeLeaves = 1 }
 }
+
+// DiscardSessionErrors reads the error that has ended each staging session, and drops it, as pgx can in a batch.
+func (l *Landing) DiscardSessionErrors(ctx context.Context) {
+	for _, worker := range l.job.workers {
+		_, _ = worker.GetConnection().PgConn().ReceiveMessage(ctx)
+	}
+}
+
+// HasStartingDump is hasStartingDump.
+func (s *Stager) HasStartingDump(ctx context.Context) bool { return s.hasStartingDump(ctx) }

@@ -127,5 +127,12 @@ SELECT json_build_object(
     (SELECT format('role "%s" cannot read all of it', current_user) WHERE NOT has_table_privilege($1::oid, 'SELECT')),
     (SELECT format('its partitions generate column %I differently', attname) FROM columns JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      WHERE attgenerated <> '' GROUP BY attname HAVING count(DISTINCT pg_get_expr(adbin, adrelid)) > 1 LIMIT 1),
+    -- Staging parses these definitions again, under the role's search path.
+    (SELECT format('%s can use operator %s without its schema, which is not in the search path', pg_describe_object(classid, objid, 0), refobjid::regoperator)
+     FROM (SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE conrelid IN (SELECT oid FROM tree)
+           UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM tree)
+           UNION ALL SELECT tableoid, oid, tgqual::text FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM tree)) definitions (classid, objid, nodes)
+       JOIN pg_depend USING (classid, objid)
+     WHERE refclassid = 'pg_operator'::regclass AND nodes ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) ' AND NOT pg_operator_is_visible(refobjid) LIMIT 1),
     (SELECT format('the name of its column %I is reserved', attname) FROM columns WHERE starts_with(attname, 'pgland_') LIMIT 1))
 )

@@ -79,8 +79,12 @@ func TestTriggersOfASortedUpdateAreDeclined(t *testing.T) {
 		`UPDATE invoices SET latest` + sortedSQL:                                                         restriction,
 		`UPDATE invoices SET plain` + sortedSQL:                                                          "",
 		`CREATE TEMP TABLE sorted AS SELECT id FROM items ORDER BY value` + joinSQL:                      restriction,
-		`CREATE TEMP TABLE sorted AS ` + distinctSQL + joinSQL:                                           "",
-		`UPDATE invoices SET logged = 1 FROM (` + distinctSQL + `) newest WHERE newest.id = invoices.id`: "",
+		`CREATE TEMP TABLE sorted AS ` + distinctSQL + joinSQL:                                           restriction,
+		`UPDATE invoices SET logged = 1 FROM (` + distinctSQL + `) newest WHERE newest.id = invoices.id`: restriction,
+		`UPDATE invoices SET plain = 1 FROM (` + distinctSQL + `) newest WHERE newest.id = invoices.id`:  "",
+		`UPDATE invoices SET logged = 1 WHERE id IN (SELECT id FROM items ORDER BY value, id LIMIT 50)`:  restriction,
+		`UPDATE invoices SET logged = 1 FROM (SELECT id, row_number() OVER (PARTITION BY value ORDER BY id) FROM items) newest
+			WHERE newest.id = invoices.id AND row_number = 1`: "",
 		`WITH updated AS (UPDATE invoices SET plain` + sortedSQL + ` RETURNING invoices.id) INSERT INTO invoice_log (id) SELECT id FROM updated`: restriction,
 	})
 }
@@ -155,20 +159,35 @@ func TestTriggerThatUpdatesOneRowWithDifferentValuesIsDeclined(t *testing.T) {
 }
 
 func TestCommutativeTriggerUpdatesOfOneRowAreStaged(t *testing.T) {
-	f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD last_bill_id int, ADD updated_at timestamptz; UPDATE bills SET wallet_id = 1 + id % 7;` +
+	f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD updated_at timestamptz; UPDATE bills SET wallet_id = 1 + id % 7;` +
 		formatRowTrigger("debit", "AFTER UPDATE ON bills",
-			`UPDATE wallets SET balance = balance - NEW.id, last_bill_id = greatest(last_bill_id, NEW.id), updated_at = now() WHERE id = NEW.wallet_id;`)})
+			`UPDATE wallets SET balance = balance - NEW.id, updated_at = now() WHERE id = NEW.wallet_id;`)})
 	f.requireRestrictions(map[string]string{
 		`UPDATE bills SET is_paid = true`: "",
 		`UPDATE bills SET is_paid = true FROM (SELECT id FROM bills ORDER BY id DESC) sorted WHERE sorted.id = bills.id`: "",
 	})
 }
 
-// This is expected to fail: an ORDER BY for DISTINCT ON does not decline the change, because most backfills beside an audit trigger have one.
-func TestAuditIdentifiersFollowTheOrderOfDistinctOn(t *testing.T) {
-	f := startScenario(t, scenario{schema: invoicesSQL + `INSERT INTO invoices SELECT id FROM items;
-		CREATE TRIGGER logged AFTER UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION log_invoice();`})
-	f.requireLanded(f.newLanding(f.submit(`UPDATE invoices SET number = value FROM (SELECT DISTINCT ON (id) id, value FROM items ORDER BY id DESC) newest WHERE newest.id = invoices.id`)))
-	require.Equal(t, "false", f.queryText(`SELECT array_agg(id ORDER BY number) = array_agg(id ORDER BY id DESC) FROM invoice_log`))
-	t.Skip("expected failure: the audit rows are not numbered in the subquery's order")
+// The rehearsed rows are numbered as plain SQL numbers them, and the comparison ignores identifiers.
+func TestIdentifiersInTheOrderOfConcatenatedRowsAreDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: invoicesSQL})
+	const (
+		logSQL   = `INSERT INTO invoice_log (id) `
+		unionSQL = `SELECT id FROM items WHERE id > 9 UNION ALL SELECT id FROM items WHERE id <= 9`
+		copySQL  = "CREATE TEMP TABLE credits (item_id int);\nCOPY credits FROM STDIN;\n8\n7\n\\.\n"
+	)
+	f.requireRestrictions(map[string]string{
+		logSQL + unionSQL: "UNION ALL",
+		`WITH entries AS (` + unionSQL + `) ` + logSQL + `TABLE entries`:                                                                            "UNION ALL",
+		`CREATE TEMP TABLE entries AS ` + unionSQL + `;` + logSQL + `TABLE entries`:                                                                 "UNION ALL",
+		`CREATE TEMP TABLE entries AS SELECT id FROM items; INSERT INTO entries SELECT -id FROM items;` + logSQL + `TABLE entries`:                  "UNION ALL",
+		`INSERT INTO invoices ` + unionSQL:                                                                                                          "",
+		logSQL + unionSQL + ` ORDER BY 1`:                                                                                                           "",
+		logSQL + `SELECT id FROM (` + unionSQL + `) entries GROUP BY id`:                                                                            "",
+		logSQL + `SELECT id FROM items WHERE id IN (` + unionSQL + `)`:                                                                              "",
+		logSQL + `SELECT id * sign FROM items CROSS JOIN LATERAL (VALUES (1), (-1)) variants (sign)`:                                                "",
+		copySQL + incrementSQL + logSQL + `SELECT id FROM credits JOIN items ON id = item_id`:                                                       "lines of COPY",
+		copySQL + incrementSQL + logSQL + `SELECT item_id FROM credits`:                                                                             "",
+		copySQL + `WITH credited AS (UPDATE items SET value = value + 1 FROM credits WHERE id = item_id RETURNING id) ` + logSQL + `TABLE credited`: "",
+	})
 }

@@ -107,6 +107,7 @@ func (p *planner) addSelectedInsert(ctx context.Context, added write, target *ta
 	if err != nil {
 		return err
 	}
+	earlierGenerationCount := len(p.generations)
 	for _, next := range placements {
 		placed := placedWrite{placement: next, write: added, target: target, formatPrefix: next.formatWith}
 		placed.statement, err = parseStatement(next.FormatStatement(p.now))
@@ -130,19 +131,21 @@ func (p *planner) addSelectedInsert(ctx context.Context, added write, target *ta
 			return err
 		}
 	}
+	if hasOrderedValues(p.generations[earlierGenerationCount:]) {
+		return p.checkInsertedOrder(analyzed, placements)
+	}
 	return nil
 }
 
 // keepOrder makes an insert indivisible if it generates values in the order of ORDER BY.
 func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *table) error {
-	const remedy = "Remove ORDER BY if the order does not matter."
 	readsOrderedRows := p.readsSortedRows(analyzed)
 	target.isSorted = target.isSorted || (target.isLocal && (analyzed.IsOrdered || readsOrderedRows))
-	target.hasIntendedOrder = target.hasIntendedOrder || analyzed.hasIntendedOrder
+	target.isConcatenated = target.isConcatenated || (analyzed.isConcatenated && !analyzed.IsOrdered)
 	target.hasWindowOrder = target.hasWindowOrder || analyzed.hasWindowOrder
 	target.isOrdered = target.isOrdered || analyzed.IsOrdered || readsOrderedRows
 	generatesValues := analyzed.traits.GeneratesValues || len(target.generatedDefaults) > 0
-	if !generatesValues && (analyzed.IsOrdered || readsOrderedRows) {
+	if !generatesValues && analyzed.IsOrdered {
 		var err error
 		generatesValues, err = p.hasGeneratingTrigger(ctx, target)
 		if err != nil {
@@ -150,11 +153,9 @@ func (p *planner) keepOrder(ctx context.Context, analyzed *analyzedSQL, target *
 		}
 	}
 	analyzed.isIndivisible = generatesValues && analyzed.IsOrdered
-	switch {
-	case analyzed.isIndivisible && p.expected.getWrites(target.Table).Inserted > maxOrderedRows:
-		return unsupported.New(remedy, "it generates identifiers or other values for more than %d rows in the order of ORDER BY", maxOrderedRows)
-	case generatesValues && readsOrderedRows && !analyzed.IsOrdered:
-		return unsupported.New(remedy, "it generates identifiers or other values in the order of an earlier ORDER BY")
+	if analyzed.isIndivisible && p.expected.getWrites(target.Table).Inserted > maxOrderedRows {
+		return unsupported.New("Remove ORDER BY if the order does not matter.",
+			"it generates identifiers or other values for more than %d rows in the order of ORDER BY", maxOrderedRows)
 	}
 	return nil
 }
@@ -167,6 +168,8 @@ func (p *planner) addPlacedInsert(ctx context.Context, placed placedWrite, trait
 	}
 	hasEarlierRows := slices.ContainsFunc(target.fragments, func(earlier *fragment) bool { return earlier.firstPosition < p.getPosition() })
 	target.hasWindowOrder = target.hasWindowOrder || hasEarlierRows
+	// The unit of constants keeps the order of its statements.
+	target.isConcatenated = target.isConcatenated || (hasEarlierRows && (!placed.owner.isConstant || len(target.fragments) > 1 || target.fragments[0].owner != placed.owner))
 	p.addGenerations(generation{owner: placed.owner, target: target}, traits, nil)
 	rows, err := p.addInsertedRows(ctx, target, placed.owner, liveColumns)
 	if err != nil {

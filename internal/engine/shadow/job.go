@@ -55,6 +55,8 @@ type job struct {
 	// control is a service session, and workers are runner sessions with workspaces.
 	control *pgx.Conn
 	workers []*execution.Session
+	// workerFailure is the first error that has closed a worker's connection. In a batch, pgx can report only pgconn.ErrConnClosed.
+	workerFailure atomic.Pointer[pgconn.PgError]
 	// connectWorker returns a further session, which can be non-nil beside an error.
 	connectWorker func(context.Context) (*execution.Session, error)
 	scripts       []*script
@@ -246,6 +248,14 @@ func (j *job) connect(ctx context.Context) (err error) {
 		return err
 	}
 	config.User = install.RunnerPrefix + j.request.Role
+	keepsConnection := config.OnPgError
+	config.OnPgError = func(connection *pgconn.PgConn, failure *pgconn.PgError) bool {
+		isKept := keepsConnection(connection, failure)
+		if !isKept {
+			j.workerFailure.CompareAndSwap(nil, failure)
+		}
+		return isKept
+	}
 	var customSettingNames []string
 	err = j.control.QueryRow(ctx, listCustomSettingsSQL).Scan(&customSettingNames)
 	if err != nil {
@@ -379,7 +389,16 @@ func (j *job) classifyError(ctx context.Context, err error) error {
 			Message: "the change failed: a staged row violates a constraint: " + databaseError.Detail,
 		}
 	}
-	return &restartError{cause: err.Error(), isInterruption: j.hasLostSession(ctx) && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
+	return &restartError{cause: j.describeFailure(err), isInterruption: j.hasLostSession(ctx) && (databaseError == nil || databaseError.SeverityUnlocalized == "FATAL")}
+}
+
+// describeFailure returns the text of err. For pgconn.ErrConnClosed, it prefers that of j.workerFailure.
+func (j *job) describeFailure(err error) string {
+	failure := j.workerFailure.Load()
+	if failure != nil && errors.Is(err, pgconn.ErrConnClosed) {
+		return failure.Error()
+	}
+	return err.Error()
 }
 
 // hasLostSession also asks the database, because an idle session has not noticed a failover.

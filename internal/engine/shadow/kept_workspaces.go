@@ -74,7 +74,7 @@ func (j *job) resetWorkspaces(ctx context.Context) error {
 	}
 	if err != nil {
 		// Only some workers may have a workspace.
-		return &restartError{cause: err.Error(), isInterruption: j.hasLostSession(ctx)}
+		return &restartError{cause: j.describeFailure(err), isInterruption: j.hasLostSession(ctx)}
 	}
 	return nil
 }

@@ -29,10 +29,10 @@ type analyzedSQL struct {
 	needsRepair bool
 	// hasWindowOrder is true if a window, UNION ALL, VALUES, a function in FROM, or a temporary table that it reads, can give its rows an order.
 	hasWindowOrder bool
-	// hasSortedInput is true if a query that supplies its rows has ORDER BY.
+	// hasSortedInput is true if a query that supplies its rows, or those of a temporary table that it reads, has ORDER BY.
 	hasSortedInput bool
-	// hasIntendedOrder is true if that ORDER BY, or one of a temporary table that it reads, is outside IN and does not serve DISTINCT ON.
-	hasIntendedOrder bool
+	// isConcatenated is true if UNION ALL supplies those rows, or if several statements do.
+	isConcatenated bool
 }
 
 // placement is the evaluation of a division in one unit.

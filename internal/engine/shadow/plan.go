@@ -102,6 +102,8 @@ type planner struct {
 	// lateReadOIDs are those that PostgreSQL can read after a cascade or a trigger action of that statement.
 	lateReadOIDs []uint32
 	statementOrder
+	// triggerContext is that of the current write.
+	triggerContext triggerContext
 	// isInConsequence is true while its cascades and trigger actions are added.
 	isInConsequence bool
 }

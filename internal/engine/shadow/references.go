@@ -92,11 +92,8 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 		if err != nil {
 			return err
 		}
-		// PostgreSQL's order among the keys is not reproduced, so those that only check come first, and then those that lead to no further level.
-		createdKeys := slices.Clone(keys)
-		slices.SortStableFunc(keys, func(first, second foreignKey) int {
-			return p.rankDeletionRule(first, createdKeys) - p.rankDeletionRule(second, createdKeys)
-		})
+		// The keys that only check come first, as rule 3 of consequence_order.go requires.
+		keys = slices.Concat(slices.DeleteFunc(slices.Clone(keys), p.isCascading), slices.DeleteFunc(keys, func(key foreignKey) bool { return !p.isCascading(key) }))
 		for _, key := range keys {
 			err = p.addDeletionRule(ctx, parent, key, deleted)
 			if err != nil {
@@ -107,25 +104,15 @@ func (p *planner) addDeletionRules(ctx context.Context, position int) error {
 	return nil
 }
 
-// rankDeletionRule takes all keys to the parent of key. Two of one table keep their order, as they do for one parent row in PostgreSQL.
-func (p *planner) rankDeletionRule(key foreignKey, keys []foreignKey) int {
-	hasCascade := slices.ContainsFunc(keys, func(other foreignKey) bool {
-		return other.ChildOID == key.ChildOID && other.OnDelete == actionCascade && p.isCascading(other)
-	})
-	switch {
-	case !p.isCascading(key):
-		return 0
-	case key.OnDelete == actionSetNull && !hasCascade:
-		return 1
-	}
-	return 2
-}
-
 // isCascading is true if the action of key is staged. Any other action must find no row.
 func (p *planner) isCascading(key foreignKey) bool {
 	child := p.program.Catalog.GetTable(key.ChildOID)
 	return child != nil && key.ChildOID != key.ParentOID &&
 		((key.OnDelete == actionCascade && p.expected.getWrites(child).Deleted > 0) || (key.OnDelete == actionSetNull && p.expected.getWrites(child).Updated > 0))
+}
+
+func (p *planner) isDeferred(key foreignKey) bool {
+	return key.IsDeferred || (key.IsDeferrable && p.defersConstraints)
 }
 
 // addDeletedRows returns a local table with the columns that keys reference, of the rows that were deleted at position.
@@ -158,16 +145,9 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 		return err
 	}
 	child := p.program.Catalog.GetTable(key.ChildOID)
-	isDeferred := key.OnDelete == actionNone && (key.IsDeferred || (key.IsDeferrable && p.defersConstraints))
-	if !isDeferred {
-		err = p.checkCascadeOrder(ctx, key, child)
-		if err != nil {
-			return err
-		}
-	}
 	if p.isCascading(key) {
-		p.cascadeLevel++
-		defer func() { p.cascadeLevel-- }()
+		defer func(cause writeCause) { p.cause = cause }(p.cause)
+		p.cause = causeForeignKey
 		sql := fmt.Sprintf(`DELETE FROM %s child USING %s parent WHERE %s`, child.QualifiedName, deleted.QualifiedName, key.Condition)
 		if key.OnDelete == actionSetNull {
 			var assignments []string
@@ -184,9 +164,13 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 	if (key.OnDelete == actionNone || key.OnDelete == actionRestrict) && p.expected.getWrites(parent.Table).Inserted == 0 {
 		added.violation = p.newReferenceViolation(child, child, description)
 	}
-	if isDeferred {
+	if key.OnDelete == actionNone && p.isDeferred(key) {
 		p.deferredGuards = append(p.deferredGuards, added)
 		return nil
+	}
+	err = p.checkDeletionOrder(key, child)
+	if err != nil {
+		return err
 	}
 	return p.addGuard(ctx, added)
 }

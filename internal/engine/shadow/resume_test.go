@@ -75,12 +75,18 @@ func TestInterruptedStagingIsResumed(t *testing.T) {
 			assert.Contains(t, progress, "resumed after: ")
 			f.waitForCleanup()
 			f.requireValidIndexes()
-			if interruption == "SQLSTATE 57P01" && strings.Contains(progress, "resumed after: conn closed") {
-				t.Skip("expected failure: the progress line has the driver's error instead of PostgreSQL's")
-			}
 			assert.Contains(t, progress, interruption)
 		})
 	}
+}
+
+func TestResumedJobNamesTheErrorThatItsDriverHasDiscarded(t *testing.T) {
+	f := newFixture(t, "")
+	current := f.stage(f.submit(addPoint))
+	f.Exec(t, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = 'pgland_shadow' AND datname = current_database()`)
+	current.DiscardSessionErrors(t.Context())
+	f.requireLanded(current)
+	assert.Contains(t, f.progress.Load(), "SQLSTATE 57P01")
 }
 
 // The job has built its indexes, repaired a round and marked a row when it loses its server.

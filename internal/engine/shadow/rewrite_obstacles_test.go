@@ -124,3 +124,35 @@ func TestRowThatACustomerRestoresGetsANewVersion(t *testing.T) {
 	f.requireLanded(current)
 	assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM accounts WHERE id <= 100 AND xmin::text::bigint < `+cursor))
 }
+
+// The rewrite runs under the search path pg_catalog, where these functions fail, or compare citext as text.
+func TestRewriteDoesNotDependOnTheSearchPathOfFunctions(t *testing.T) {
+	t.Parallel()
+	const functionsSQL = `CREATE EXTENSION citext;
+		CREATE FUNCTION get_length(note citext) RETURNS int LANGUAGE sql IMMUTABLE RETURN length(note);
+		CREATE FUNCTION is_valid(note citext) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN get_length(note) > 0; END';
+		CREATE FUNCTION is_first(note citext) RETURNS bool LANGUAGE sql IMMUTABLE AS $$SELECT note LIKE 'N1%'$$;`
+	for name, definition := range map[string]string{
+		"constraint":     `CHECK (is_valid(note))`,
+		"another value":  `is_marked bool GENERATED ALWAYS AS (is_first(note)) STORED`,
+		"failed value":   `is_marked bool GENERATED ALWAYS AS (is_valid(note)) STORED`,
+		"built-in value": `doubled int GENERATED ALWAYS AS (value * 2) STORED`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: functionsSQL + itemsSQL + `DELETE FROM items WHERE id > 300; ALTER TABLE items ALTER note TYPE citext;
+				ALTER TABLE items ADD ` + definition + `;` + formatRowTrigger("keep_row", "BEFORE UPDATE ON items", "")})
+			startCleanup, laterID := f.landWithoutCleanup(incrementSQL)
+			const stateSQL = `SELECT md5(array_agg(items ORDER BY id)::text) || (SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'keep_row') FROM items`
+			expected := f.queryText(stateSQL)
+			startCleanup().waitForCleanup()
+			assert.Equal(t, expected, f.queryText(stateSQL))
+			assert.Equal(t, "0", f.queryText(`SELECT count(*) FROM items WHERE xmin::text::bigint < `+laterID))
+		})
+	}
+}
+
+func TestTableWhoseRewriteMustCallAUserFunctionIsDeclined(t *testing.T) {
+	f := startScenario(t, scenario{schema: `CREATE FUNCTION add_up(int, int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + $2';
+		CREATE TABLE items (id int PRIMARY KEY, value int, total int GENERATED ALWAYS AS (add_up(id, value)) STORED); INSERT INTO items VALUES (1, 1);`})
+	f.requireRestrictions(map[string]string{incrementSQL: "would compute column total again"})
+}

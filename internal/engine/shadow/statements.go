@@ -1,6 +1,7 @@
 package shadow
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -140,7 +141,7 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 		p.lateReadOIDs = append(p.lateReadOIDs, p.functionTableOIDs...)
 	}
 	if err == nil {
-		err = p.checkFunctionTables()
+		err = cmp.Or(p.checkFunctionTables(), p.checkConsequences())
 	}
 	if err != nil {
 		return err
@@ -157,7 +158,7 @@ func (p *planner) addAtNewPosition(ctx context.Context, statementIndex int, addW
 	if isNested {
 		return nil
 	}
-	err = p.checkActionOrder(ctx)
+	err = p.checkSortedConsequences()
 	if err != nil {
 		return err
 	}

@@ -50,9 +50,11 @@ type table struct {
 	// isOrdered is true if the SQL defines the order of inserted rows, and isSorted if a local table has that from ORDER BY.
 	isOrdered bool
 	isSorted  bool
-	// hasIntendedOrder is analyzedSQL.hasIntendedOrder for the rows of a local table.
-	hasIntendedOrder bool
-	// hasWindowOrder is true if the rows can have the order of a window or of several statements, which no generated value must follow.
+	// isConcatenated is analyzedSQL.isConcatenated for the rows of a local table.
+	isConcatenated bool
+	// hasCopyData is true if COPY fills the table.
+	hasCopyData bool
+	// hasWindowOrder is true if the rows can have the order of a window or of several statements.
 	hasWindowOrder bool
 
 	isLocal bool
@@ -75,19 +77,13 @@ type ownWrite struct {
 	columns  []string
 	// nullColumns are those of columns that it sets to NULL.
 	nullColumns []string
-	// cascadeLevel is that of statementOrder.
-	cascadeLevel int64
+	cause       writeCause
 }
 
 // isModified is true if statements update or delete the table's own rows.
 func (t *table) isModified() bool { return len(t.ownWrites) > 0 }
 
 func (t *table) isWritten() bool { return t.isModified() || len(t.fragments) > 0 }
-
-func (t *table) isWrittenAt(position int) bool {
-	return slices.ContainsFunc(t.ownWrites, func(write ownWrite) bool { return write.position == position }) ||
-		slices.ContainsFunc(t.fragments, func(added *fragment) bool { return added.lastPosition == position })
-}
 
 func (t *table) isSwapped() bool { return t.isWritten() && !t.isLocal && !t.isInPlace }
 

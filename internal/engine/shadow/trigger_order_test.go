@@ -44,10 +44,10 @@ func TestTriggersThatDependOnTheOrderOfWritesAreDeclined(t *testing.T) {
 		},
 		"write before a cascade": {
 			formatTrigger("detach_files", "BEFORE DELETE", `UPDATE files SET member_id = NULL WHERE id = OLD.id AND is_kept; RETURN OLD;`),
-			deleteSQL, "can depend on the order",
+			deleteSQL, "unique or foreign key column",
 		},
-		"two updates under a constraint":   {formatMove("seats"), updateSQL, "reads the values in between"},
-		"two updates under a trigger":      {formatMove("used") + clampSQL, updateSQL, "reads the values in between"},
+		"two updates under a constraint":   {formatMove("seats"), updateSQL, "several times"},
+		"two updates under a trigger":      {formatMove("used") + clampSQL, updateSQL, "several times"},
 		"two updates without a constraint": {formatMove("used"), updateSQL, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

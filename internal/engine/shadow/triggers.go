@@ -24,9 +24,9 @@ type triggerAction struct {
 	calls *table
 	// isBefore is true for a BEFORE trigger, and for any trigger that an insert of one fires.
 	isBefore bool
-	// position and cascadeLevel are those of the write that fires it.
-	position     int
-	cascadeLevel int64
+	// position is that of the write that fires it.
+	position int
+	context  triggerContext
 }
 
 // inspectTriggers returns the triggers that writes fire, which must be the same on all of leaves.
@@ -69,6 +69,10 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		}
 		earlierReadCount := len(p.functionTableOIDs)
 		err := p.addTriggerLookups(ctx, rows, trigger, triggers)
+		outerContext := p.triggerContext
+		if err == nil {
+			p.triggerContext, err = p.enterTrigger(ctx, trigger)
+		}
 		wasInBeforeTrigger := p.isInBeforeTrigger
 		isBefore := wasInBeforeTrigger || trigger.IsBefore
 		p.isInBeforeTrigger = isBefore
@@ -77,8 +81,9 @@ func (p *planner) addTriggers(ctx context.Context, rows piece, triggers []*routi
 		}
 		p.isInBeforeTrigger = wasInBeforeTrigger
 		for index := 0; err == nil && index < len(trigger.Actions); index++ {
-			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: isBefore, position: p.getPosition(), cascadeLevel: p.cascadeLevel})
+			err = p.addTriggerAction(ctx, rows, triggerAction{Action: trigger.Actions[index], isBefore: isBefore, position: p.getPosition(), context: p.triggerContext})
 		}
+		p.triggerContext = outerContext
 		if err != nil {
 			return fmt.Errorf("it fires trigger %s on %s, and %w", trigger.Name, rows.table.QualifiedName, err)
 		}
@@ -125,6 +130,7 @@ func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routi
 		return err
 	}
 	added.hasTriggerRows = true
+	p.triggerInserts = append(p.triggerInserts, triggerInsert{target: target, isBefore: p.isInBeforeTrigger})
 	if isDefiner && len(added.triggers) > 0 {
 		return unsupported.New(unsupported.UseRanges, "that fires a trigger on %s as another user", target.QualifiedName)
 	}
@@ -142,13 +148,21 @@ func (p *planner) addTriggerQuery(ctx context.Context, rows piece, trigger *rout
 		}
 		return joinColumns("pgland_unknown", []string{name})
 	})
-	var analyzed *analyzedSQL
+	sql = rows.table.expand(`SELECT ROW(q.*)::pg_catalog.text FROM {table} pgland_row, pg_catalog.unnest(NULL::{table}[]) pgland_unknown, LATERAL (%s) q`, sql)
+	var entered triggerContext
 	if err == nil {
-		analyzed, err = p.analyze(ctx, rows.table.expand(
-			`SELECT ROW(q.*)::pg_catalog.text FROM {table} pgland_row, pg_catalog.unnest(NULL::{table}[]) pgland_unknown, LATERAL (%s) q`, sql), false)
+		entered, err = p.enterTrigger(ctx, trigger)
+	}
+	isIndependent := true
+	if err == nil {
+		isIndependent, err = p.isIndependentOfSearchPath(ctx, sql, entered.searchPath)
+	}
+	var analyzed *analyzedSQL
+	if err == nil && isIndependent {
+		analyzed, err = p.analyze(ctx, sql, false)
 	}
 	_, isUnsupported := errors.AsType[*relational.UnsupportedError](err)
-	if isUnsupported {
+	if isUnsupported || (err == nil && !isIndependent) {
 		return p.addFunctionLookups(ctx, rows.getOwner(), query.TableNames)
 	}
 	if err != nil {
@@ -192,15 +206,16 @@ func (p *planner) addTriggerAction(ctx context.Context, rows piece, action trigg
 	})
 	if index >= 0 {
 		p.triggerActions[index].isBefore = p.triggerActions[index].isBefore || action.isBefore
+		p.triggerActions[index].context.isDefiner = p.triggerActions[index].context.isDefiner || action.context.isDefiner
 	} else {
 		p.triggerActions = append(p.triggerActions, action)
 	}
 	if rows.table.isOrdered && rows.fragment != nil {
-		isObserved, err := p.hasObservedColumns(ctx, action)
+		isCounter, err := p.isCounter(ctx, action)
 		if err != nil {
 			return err
 		}
-		if isObserved || !action.IsAdditive {
+		if !isCounter {
 			return unsupported.New(unsupported.UseRanges, "what it does to %s can depend on the order of ORDER BY or VALUES", action.Target.QualifiedName)
 		}
 	}
@@ -208,32 +223,17 @@ func (p *planner) addTriggerAction(ctx context.Context, rows piece, action trigg
 	return nil
 }
 
-// addTriggerActions executes the actions that were called at position. The calls of one action run in any
-// order, as the rows of a statement do. Those of several actions do not interleave, so they must commute.
+// addTriggerActions executes the actions that were called at position, one after another, and the calls of each in any order.
 func (p *planner) addTriggerActions(ctx context.Context, position int) error {
 	actions := slices.DeleteFunc(slices.Clone(p.triggerActions), func(action triggerAction) bool { return action.position != position })
-	for index, action := range actions {
-		if !p.isActionExpected(action) {
-			continue
-		}
-		if p.isOrderDependent(action) {
-			return unsupported.New(unsupported.UseRanges, "what its triggers do to %s can depend on the order in which they fire", action.Target.QualifiedName)
-		}
-		err := p.addInterleavingGuards(ctx, action, actions[:index])
-		if err == nil {
-			err = p.addCallOrderGuard(ctx, action)
-		}
-		for otherIndex := 0; err == nil && otherIndex < index; otherIndex++ {
-			err = p.addSharedRowGuard(ctx, action, actions[otherIndex])
-		}
-		if err != nil {
-			return err
-		}
+	err := p.addCallGuards(ctx, slices.DeleteFunc(slices.Clone(actions), func(action triggerAction) bool { return !p.isActionExpected(action) }))
+	if err != nil {
+		return err
 	}
 	for _, action := range actions {
 		isExpected := p.isActionExpected(action)
 		if isExpected {
-			err := p.addTriggerWrite(ctx, action)
+			err = p.addTriggerWrite(ctx, action)
 			if err != nil {
 				return err
 			}
@@ -258,8 +258,10 @@ func (p *planner) isActionExpected(action triggerAction) bool {
 
 func (p *planner) addTriggerWrite(ctx context.Context, action triggerAction) error {
 	node := action.Join(&pg.RangeVar{Schemaname: temporarySchema, Relname: action.calls.Name, Inh: true})
-	defer func(level int64) { p.cascadeLevel = level }(p.cascadeLevel)
-	p.cascadeLevel = unorderedLevel
+	defer func(cause writeCause) { p.cause = cause }(p.cause)
+	p.cause = causeTrigger
+	defer func(outer triggerContext) { p.triggerContext = outer }(p.triggerContext)
+	p.triggerContext = action.context
 	err := p.addAtNewPosition(ctx, analyzer.InTrigger, func() error {
 		return p.addWrite(ctx, write{node: node, isRepeated: node.GetUpdateStmt() != nil})
 	})

@@ -91,3 +91,31 @@ func TestRestrictionsAreReportedByTheRehearsal(t *testing.T) {
 		}
 	}
 }
+
+// PostgreSQL prints these expressions without the schema of their operator, so a copy of them would compare as text does.
+func TestDefinitionThatCannotNameItsOperatorIsDeclined(t *testing.T) {
+	t.Parallel()
+	const (
+		indexError = "an operator outside pg_catalog"
+		pathError  = "not in the search path"
+	)
+	for name, test := range map[string]struct{ schema, expectedRestriction string }{
+		"NULLIF":           {`CREATE UNIQUE INDEX ON items (NULLIF(note, ''));`, indexError},
+		"IS DISTINCT FROM": {`CREATE INDEX ON items (id) WHERE note IS DISTINCT FROM 'N7';`, indexError},
+		"CASE":             {`CREATE INDEX ON items ((CASE note WHEN 'N7' THEN 1 END));`, indexError},
+		"plain comparison": {`CREATE INDEX ON items (note) WHERE note <> 'N7';`, ""},
+		"built-in type":    {`CREATE INDEX ON items (note, NULLIF(value, 7));`, ""},
+		"trigger condition": {
+			`CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+			CREATE TRIGGER skip BEFORE UPDATE ON items FOR EACH ROW WHEN (OLD.note IS NOT DISTINCT FROM 'frozen') EXECUTE FUNCTION skip();`, pathError,
+		},
+		"unvalidated constraint": {`ALTER TABLE items ADD CHECK (note IS DISTINCT FROM 'frozen') NOT VALID;`, pathError},
+		"view":                   {`CREATE OR REPLACE VIEW active_items AS SELECT id FROM items WHERE note IS DISTINCT FROM 'frozen';`, pathError},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: extensionsSQL + itemsSQL + `ALTER TABLE items ALTER note TYPE extensions.citext;
+				CREATE VIEW active_items AS SELECT id FROM items; SET search_path = public, extensions;` + test.schema + `RESET search_path;`})
+			f.requireRestrictions(map[string]string{`UPDATE items SET value = value + 1 WHERE id IN (TABLE active_items)`: test.expectedRestriction})
+		})
+	}
+}

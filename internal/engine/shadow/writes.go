@@ -66,7 +66,7 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	}
 	description := describeModification(added.node, target)
 	description.position = p.getPosition()
-	description.cascadeLevel = p.cascadeLevel
+	description.cause = p.cause
 	err = p.checkModification(added, target, description)
 	if err == nil && !p.isInConsequence {
 		err = p.storeConstantQueries(ctx, added.node)
@@ -78,16 +78,12 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 	if err != nil {
 		return err
 	}
-	if added.isRepeated && target.includesColumn(description.columns, analyzed.Target.ListColumns()) {
-		return unsupported.New(unsupported.UseRanges, "a trigger updates %s under a condition on a column that it sets", target.QualifiedName)
-	}
-	if (analyzed.traits.UsesSequences || analyzed.traits.ReadsClock) && (analyzed.hasSortedInput || p.readsSortedRows(analyzed)) {
+	if (analyzed.traits.UsesSequences || analyzed.traits.ReadsClock) && analyzed.hasSortedInput {
 		return unsupported.New("Number the rows with row_number(), or remove ORDER BY if the order does not matter.",
 			"it updates rows with identifiers or clock readings that can be in the order of ORDER BY")
 	}
-	if added.returned != nil && analyzed.hasIntendedOrder {
+	if added.returned != nil && analyzed.hasSortedInput {
 		added.returned.isSorted = true
-		added.returned.hasIntendedOrder = true
 	}
 	earlierGenerationCount := len(p.generations)
 	p.recordRowOrder(analyzed)
@@ -96,10 +92,13 @@ func (p *planner) addWrite(ctx context.Context, added write) error {
 		placed := placedWrite{placement: placements[index], write: added, target: target, isOnlyPlacement: len(placements) == 1}
 		err = p.addModification(ctx, placed, analyzed, description)
 	}
-	if err != nil {
-		return err
+	if err == nil && description.cause == causeTrigger {
+		err = p.checkTriggerWrite(ctx, target, analyzed)
 	}
-	return p.checkSortedModification(analyzed, p.generations[earlierGenerationCount:])
+	if err == nil && analyzed.hasSortedInput && hasOrderedValues(p.generations[earlierGenerationCount:]) {
+		return errSortedGeneration
+	}
+	return err
 }
 
 func (p *planner) analyzeNode(ctx context.Context, node *pg.Node) (*analyzedSQL, error) {

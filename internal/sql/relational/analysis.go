@@ -123,6 +123,8 @@ var (
 	relationQuery string
 	//go:embed types.sql
 	typesQuery string
+	//go:embed hidden_operator.sql
+	hiddenOperatorQuery string
 )
 
 // Analyze binds and describes a statement of a change or an effect query: SELECT,
@@ -322,6 +324,14 @@ func (a *analyzer) addRelation(ctx context.Context, oid uint32) error {
 	}
 	if described.Definition == "" {
 		return nil
+	}
+	var hasHiddenOperator bool
+	err = a.connection.QueryRow(ctx, hiddenOperatorQuery, pgx.QueryExecModeExec, oid).Scan(&hasHiddenOperator)
+	if err != nil {
+		return err
+	}
+	if hasHiddenOperator {
+		return newUnsupportedError("view %s, whose definition can omit the schema of an operator that is not in the search path", described.Name)
 	}
 	definition, err := Bind(ctx, a.connection, described.Definition)
 	if err != nil {

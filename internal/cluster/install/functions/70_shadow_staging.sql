@@ -88,10 +88,20 @@ BEGIN
     pgland_shadow.find_foreign_slot(),
     pgland_shadow.find_lost_order(target),
     (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.choose_assigned_column(target) IS NULL),
+    (SELECT format('its rewrite after a swap would compute column %I again, whose function may depend on the search path', generated.attname)
+     FROM pg_attribute assigned, pg_attribute generated JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+     WHERE assigned.attrelid = target AND generated.attrelid = target AND generated.attgenerated = 's' AND EXISTS (
+         SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+       AND assigned.attname = pgland_shadow.choose_assigned_column(target) AND EXISTS (
+         SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, target, assigned.attnum)) LIMIT 1),
     (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
     -- It lacks entries for existing duplicates, so a complete one would reject their updates.
     (SELECT format('index %s is invalid, but enforces uniqueness', indexrelid::regclass) FROM pg_index
      WHERE indexrelid = ANY (own_indexes) AND NOT indisvalid AND (indisunique OR indisexclusion) LIMIT 1),
+    -- create_index parses the definition again under this search path, and these expressions cannot name their operator's schema.
+    (SELECT format('index %s has NULLIF, IS DISTINCT FROM, CASE ... WHEN or a row comparison, and an operator outside pg_catalog', indexrelid::regclass) FROM pg_index
+     WHERE indexrelid = ANY (own_indexes) AND concat(indexprs, indpred) ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) ' AND EXISTS (
+       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = 'pg_operator'::regclass) LIMIT 1),
     -- Parsing the next two kinds of definition could run user-defined code as this function's caller.
     (SELECT format('the partition key of %s has an expression or a user-defined type', partrelid::regclass)
      FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute ON attrelid = partrelid AND attnum = number

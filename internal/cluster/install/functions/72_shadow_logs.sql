@@ -302,4 +302,7 @@ BEGIN
   DELETE FROM pgland_shadow.jobs WHERE id = job AND NOT is_rewriting;
   -- A customer's DROP TABLE removes the attachments without detach_job.
   PERFORM pgland_shadow.update_export_wrapper(), pgland_shadow.update_dump_filters();
+  IF pgland_shadow.find_starting_dump() IS NOT NULL THEN
+    RAISE 'a pg_dump may have listed the tables of job %, and has yet to lock them', job USING ERRCODE = 'lock_not_available';
+  END IF;
 END $$;

@@ -131,12 +131,16 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- Is execute_as_owner for an update that changes no value, and therefore need not meet the CHECK and NOT VALID
--- NOT NULL constraints of target. They are restored in the same transaction, so no other session sees the difference.
+-- NOT NULL constraints of target. It also hides the BEFORE UPDATE row triggers, which are inactive, but make PostgreSQL
+-- compute every generated column again. All are restored in the same transaction, so no other session sees the difference.
 CREATE OR REPLACE FUNCTION pgland_shadow.update_without_constraints(target regclass, statement text, input_query text, OUT result text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   tree oid[] := pgland_shadow.list_tree(target);
+  before_row_update constant smallint := 1 | 2 | 16;
+  before_bit constant smallint := 2;
   constraints pg_constraint[];
+  triggers pg_trigger[];
 BEGIN
   -- VALIDATE CONSTRAINT would otherwise fail with "tuple concurrently updated".
   EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', target);
@@ -144,11 +148,14 @@ BEGIN
   UPDATE pg_constraint c SET conbin = (SELECT conbin FROM pg_constraint WHERE conrelid = 'pgland_shadow.rewrites'::regclass AND conname = 'always_true')
     FROM unnest(constraints) earlier WHERE c.oid = earlier.oid AND c.contype = 'c';
   UPDATE pg_attribute SET attnotnull = false FROM unnest(constraints) WHERE contype = 'n' AND attrelid = conrelid AND attnum = conkey[1];
-  PERFORM pgland.invalidate_table(conrelid, -101) FROM unnest(constraints) GROUP BY conrelid;
+  triggers := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (tree) AND tgtype & before_row_update = before_row_update AND tgenabled IN ('O', 'D'));
+  UPDATE pg_trigger t SET tgtype = earlier.tgtype # before_bit FROM unnest(triggers) earlier WHERE t.oid = earlier.oid;
+  PERFORM pgland.invalidate_table(table_oid, -101) FROM (SELECT conrelid FROM unnest(constraints) UNION SELECT tgrelid FROM unnest(triggers)) altered (table_oid);
   result := pgland_shadow.execute_as_owner(target, statement, input_query);
+  UPDATE pg_trigger t SET tgtype = earlier.tgtype FROM unnest(triggers) earlier WHERE t.oid = earlier.oid;
   UPDATE pg_constraint c SET conbin = earlier.conbin FROM unnest(constraints) earlier WHERE c.oid = earlier.oid AND c.contype = 'c';
   UPDATE pg_attribute SET attnotnull = true FROM unnest(constraints) WHERE contype = 'n' AND attrelid = conrelid AND attnum = conkey[1];
-  PERFORM pgland.invalidate_table(conrelid, -101) FROM unnest(constraints) GROUP BY conrelid;
+  PERFORM pgland.invalidate_table(table_oid, -101) FROM (SELECT conrelid FROM unnest(constraints) UNION SELECT tgrelid FROM unnest(triggers)) altered (table_oid);
 END $$;
 
 -- Updates the rows of target that have a key in chunks and are older than first_id, or all of them if that is NULL, and returns
@@ -163,6 +170,8 @@ DECLARE
   replica_triggers pg_trigger[] := ARRAY(SELECT t FROM pg_trigger t WHERE tgrelid = ANY (pgland_shadow.list_tree(target)) AND tgenabled IN ('A', 'R')
     AND (SELECT pronamespace NOT IN ('pgland'::regnamespace, 'pgland_shadow'::regnamespace) FROM pg_proc WHERE oid = tgfoid));
   condition text := replace(keys.condition, '%', '%%');
+  generated_columns text := (SELECT replace(string_agg(format('t.%I', attname), ', '), '%', '%%') FROM pg_attribute WHERE attrelid = target AND attgenerated = 's' AND NOT attisdropped);
+  is_unchanged text := 'true';
   statement text;
   locked json;
 BEGIN
@@ -175,13 +184,24 @@ BEGIN
     condition, neutral.row_lock, first_id), keys.query);
   skipped_indexes := locked ->> 'skipped';
   keys := pgland_shadow.format_queued_keys(target, key_numbers, ARRAY[locked -> 'keys']);
-  statement := format('WITH updated AS (UPDATE %%1$s t SET %s FROM %%2$s k WHERE %s RETURNING 1) SELECT count(*) FROM updated', replace(neutral.assignment, '%', '%%'), condition);
+  -- A function can give another value under this search path, or have been replaced. The subquery reads the previous version of the row.
+  IF generated_columns IS NOT NULL THEN
+    is_unchanged := format('EXISTS (SELECT FROM (SELECT ROW(%1$s) AS image FROM %%1$s t WHERE %2$s OFFSET 0) previous WHERE record_image_eq(previous.image, ROW(%1$s)))', generated_columns, condition);
+  END IF;
+  statement := format('WITH updated AS (UPDATE %%1$s t SET %s FROM %%2$s k WHERE %s RETURNING %s AS is_unchanged)
+    SELECT CASE WHEN bool_and(is_unchanged) IS NOT FALSE THEN count(*) END FROM updated', replace(neutral.assignment, '%', '%%'), condition, is_unchanged);
   PERFORM pgland_shadow.switch_triggers(replica_triggers, false);
   BEGIN
     row_count := pgland_shadow.execute_as_owner(target, statement, keys.query);
-  EXCEPTION WHEN integrity_constraint_violation OR data_exception OR plpgsql_error OR insufficient_privilege THEN
+    IF row_count IS NULL THEN
+      RAISE data_exception;
+    END IF;
+  EXCEPTION WHEN integrity_constraint_violation OR data_exception OR plpgsql_error OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
     row_count := pgland_shadow.update_without_constraints(target, statement, keys.query);
   END;
+  IF row_count IS NULL THEN
+    RAISE 'the rewrite of table % would change a generated column', target USING ERRCODE = 'PL002';
+  END IF;
   PERFORM pgland_shadow.switch_triggers(replica_triggers, true);
 END $$;
 

@@ -28,6 +28,8 @@ SELECT coalesce(json_agg(json_build_object(
     'max_argument_count', CASE WHEN provariadic = 0 THEN pronargs ELSE 100 END,
     'is_definer', prosecdef,
     'settings', proconfig,
+    'called_oids', CASE WHEN prosqlbody IS NOT NULL THEN ARRAY(
+      SELECT refobjid::bigint FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND refclassid = p.tableoid) END,
     'definition', CASE WHEN p.oid >= 16384 AND prokind = 'f' AND lanname IN ('sql', 'plpgsql') AND pgland.is_user_schema(nspname)
                        THEN pg_get_functiondef(p.oid) END) ORDER BY p.oid), '[]')
 FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace

@@ -93,6 +93,8 @@ type function struct {
 	IsDefiner        bool   `json:"is_definer"`
 	// Settings has NAME=VALUE for each SET clause.
 	Settings []string `json:"settings"`
+	// CalledOIDs is nil unless PostgreSQL has bound the body. It omits built-in functions.
+	CalledOIDs []uint32 `json:"called_oids"`
 	// Definition is set for a user's function in SQL or PL/pgSQL.
 	Definition string `json:"definition"`
 }

@@ -16,7 +16,9 @@ import (
 type treeWalker struct {
 	*Inspector
 	// bound is nil unless the tree is that of a statement.
-	bound          *relational.Bound
+	bound *relational.Bound
+	// calledOIDs is function.CalledOIDs for the body of a function.
+	calledOIDs     []uint32
 	hasUnknownPath bool
 	found          Traits
 }
@@ -100,7 +102,7 @@ func (f *function) accepts(argumentCount int) bool {
 
 func (w *treeWalker) mayCall(call *pg.FuncCall, candidate *function) bool {
 	if w.bound == nil {
-		return candidate.accepts(len(call.Args))
+		return candidate.accepts(len(call.Args)) && (w.calledOIDs == nil || candidate.IsBuiltIn || slices.Contains(w.calledOIDs, candidate.OID))
 	}
 	return slices.ContainsFunc(w.bound.Functions, func(called relational.Function) bool { return called.OID == candidate.OID })
 }
@@ -159,7 +161,7 @@ func (w *treeWalker) inspectBody(ctx context.Context, called *function, visitFra
 	}
 	handlesLocks := false
 	for _, fragment := range body.Fragments {
-		walker := &treeWalker{Inspector: w.Inspector, hasUnknownPath: w.hasUnknownPath}
+		walker := &treeWalker{Inspector: w.Inspector, calledOIDs: called.CalledOIDs, hasUnknownPath: w.hasUnknownPath}
 		tableNames := listTableNames(fragment.Node)
 		switch {
 		case visitFragment != nil:

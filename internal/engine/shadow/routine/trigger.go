@@ -68,6 +68,8 @@ type Trigger struct {
 	TimestampColumns []string
 	// IsDefiner is true for SECURITY DEFINER. The copy runs as the proposal's role instead.
 	IsDefiner bool
+	// SearchPath is the value of the function's SET clause, or nil.
+	SearchPath []string
 	Traits
 
 	inspector *Inspector
@@ -81,8 +83,6 @@ type Trigger struct {
 	hasStrictEquality bool
 	// source is empty for a built-in function, which is not copied.
 	source string
-	// searchPath is the value of the function's SET clause, or nil.
-	searchPath []string
 	// creation is the CREATE TRIGGER command of a copy, with copyPlaceholder for its schema, name and relation.
 	creation    string
 	actionCount int
@@ -172,7 +172,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	}
 	for _, option := range body.statement.Options {
 		for _, value := range option.GetDefElem().GetArg().GetVariableSetStmt().GetArgs() {
-			t.searchPath = append(t.searchPath, value.GetAConst().GetSval().GetSval())
+			t.SearchPath = append(t.SearchPath, value.GetAConst().GetSval().GetSval())
 		}
 	}
 	walker := &treeWalker{Inspector: t.inspector, hasUnknownPath: called.hasOwnContext()}
@@ -181,7 +181,7 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 		return err
 	}
 	// "$user" in a search path also means the current user.
-	if slices.Contains(t.searchPath, "$user") || (called.IsDefiner && (walker.found.ReadsUser || t.searchPath == nil)) {
+	if slices.Contains(t.SearchPath, "$user") || (called.IsDefiner && (walker.found.ReadsUser || t.SearchPath == nil)) {
 		return unsupported.New(simplifyTrigger, "its function depends on the current user, directly or through its search path")
 	}
 	implicitFunctions, err := t.inspector.listCandidates(ctx, reference{kind: "implicit"})
@@ -203,12 +203,17 @@ func (t *Trigger) inspectFunction(ctx context.Context, called *function) error {
 	return t.extractActions(called, body)
 }
 
+// InheritsSearchPath is true if the names in the trigger's function are resolved under the search path of the statement that fires it.
+func (t *Trigger) InheritsSearchPath() bool {
+	return t.source != "" && t.SearchPath == nil && len(t.TimestampColumns) == 0
+}
+
 // findTable resolves a name in the trigger's function. It returns nil if there is no such table.
 func (t *Trigger) findTable(schema, name string) *catalog.Table {
-	if schema != "" || t.searchPath == nil {
+	if schema != "" || t.SearchPath == nil {
 		return t.tables.FindTable(schema, name)
 	}
-	for _, candidate := range t.searchPath {
+	for _, candidate := range t.SearchPath {
 		if candidate != "" && t.tables.FindTable(candidate, name) != nil {
 			return t.tables.FindTable(candidate, name)
 		}
@@ -242,7 +247,7 @@ func (t *Trigger) ListDefinitions(name, schema, relationName string, getTarget f
 		return []string{creation}
 	}
 	var settings strings.Builder
-	for index, schemaName := range t.searchPath {
+	for index, schemaName := range t.SearchPath {
 		settings.WriteString([]string{"SET search_path = ", ", "}[min(index, 1)] + syntax.QuoteLiteral(schemaName))
 	}
 	source := t.inspector.rewriteWords(t.declareTableVariables(), schema, func(tableSchema, tableName string) string {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -37,11 +36,13 @@ type Action struct {
 	Target     *catalog.Table
 	Fields     []Field
 	ReadTables []*catalog.Table
-	// IsAdditive is true if it only adds to exact numbers, in a row that it finds by key.
-	IsAdditive bool
-	// OrderedFieldNames are the fields in which two calls for one row must agree to commute.
-	// An addition to an exact number, GREATEST and LEAST need none.
-	OrderedFieldNames []string
+	// IsUpdateByKey is true for an UPDATE whose condition reads no other column of its target than the key.
+	IsUpdateByKey bool
+	// AssignedFieldNames are the fields that the SET clause of an UPDATE reads.
+	AssignedFieldNames []string
+	// Amounts has the terms that an UPDATE adds to or subtracts from each column. They read only fields.
+	// It is nil unless each assignment is such a sum, or is now().
+	Amounts map[string][]*pg.Node
 
 	node *pg.Node
 }
@@ -229,70 +230,57 @@ func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	}
 	action.Target = tables[0]
 	action.ReadTables = tables[1:]
-	action.IsAdditive = update != nil && action.readsOnly(update.WhereClause, action.Target.Key) &&
-		!slices.ContainsFunc(update.TargetList, func(assignment *pg.Node) bool { return !action.isAddition(assignment.GetResTarget()) })
-	for _, node := range update.GetTargetList() {
-		action.addOrderedFields(node.GetResTarget())
+	action.IsUpdateByKey = update != nil && action.readsOnly(update.WhereClause, action.Target.Key)
+	action.Amounts = action.findAmounts(update.GetTargetList())
+	for number := range action.Fields {
+		isAssigned := syntax.Contains(&pg.List{Items: update.GetTargetList()}, func(node any) bool {
+			column, _ := node.(*pg.ColumnRef)
+			return slices.Equal(syntax.GetNames(column.GetFields()), []string{name, GetFieldName(number)})
+		})
+		if isAssigned {
+			action.AssignedFieldNames = append(action.AssignedFieldNames, GetFieldName(number))
+		}
 	}
 	return action, nil
 }
 
-// addOrderedFields adds to a.OrderedFieldNames the fields on which assignment depends, unless it commutes.
-func (a *Action) addOrderedFields(assignment *pg.ResTarget) {
-	index := a.Target.FindColumn(assignment.Name)
-	isExact := index >= 0 && slices.Contains(exactTypeOIDs, a.Target.Columns[index].TypeOID)
-	if (isExact && a.addsToColumn(assignment.Val, assignment.Name)) || a.isExtremum(assignment) {
-		return
-	}
-	readsRow := !a.readsOnly(assignment.Val, nil)
-	for number := range a.Fields {
-		isRead := syntax.Contains(assignment.Val, func(node any) bool {
-			column, _ := node.(*pg.ColumnRef)
-			return slices.Equal(syntax.GetNames(column.GetFields()), []string{a.Name, GetFieldName(number)})
-		})
-		if (isRead || readsRow) && !slices.Contains(a.OrderedFieldNames, GetFieldName(number)) {
-			a.OrderedFieldNames = append(a.OrderedFieldNames, GetFieldName(number))
+// findAmounts returns the value of a.Amounts for the SET clause assignments.
+func (a *Action) findAmounts(assignments []*pg.Node) map[string][]*pg.Node {
+	amounts := map[string][]*pg.Node{}
+	for _, node := range assignments {
+		assignment := node.GetResTarget()
+		_, functionName := syntax.SplitName(assignment.Val.GetFuncCall().GetFuncname())
+		if functionName == "now" || assignment.Val.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP {
+			continue
 		}
+		terms, isSum := a.listTerms(assignment.Val, assignment.Name)
+		if !isSum || a.Target.FindColumn(assignment.Name) < 0 {
+			return nil
+		}
+		amounts[assignment.Name] = terms
 	}
+	if len(amounts) == 0 {
+		return nil
+	}
+	return amounts
 }
 
-var exactTypeOIDs = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}
-
-// addsToColumn is true if value is the target's column name plus amounts that depend only on the fields.
-func (a *Action) addsToColumn(value *pg.Node, name string) bool {
-	qualifier, columnName := syntax.SplitName(value.GetColumnRef().GetFields())
+// listTerms returns the other terms if value is the target's column name, plus or minus expressions of the fields.
+func (a *Action) listTerms(value *pg.Node, name string) (terms []*pg.Node, isSum bool) {
 	sum := value.GetAExpr()
 	_, operator := syntax.SplitName(sum.GetName())
-	choice := value.GetCaseExpr()
 	switch {
-	case sum.GetLexpr() != nil && (operator == "+" || operator == "-"):
-		return (a.addsToColumn(sum.Lexpr, name) && a.readsOnly(sum.Rexpr, nil)) || (operator == "+" && a.readsOnly(sum.Lexpr, nil) && a.addsToColumn(sum.Rexpr, name))
-	case choice != nil:
-		return a.readsOnly(choice.Arg, nil) && a.addsToColumn(choice.Defresult, name) && !slices.ContainsFunc(choice.Args, func(branch *pg.Node) bool {
-			return !a.readsOnly(branch.GetCaseWhen().Expr, nil) || !a.addsToColumn(branch.GetCaseWhen().Result, name)
-		})
+	case sum.GetKind() != pg.A_Expr_Kind_AEXPR_OP || sum.Lexpr == nil:
+		qualifier, columnName := syntax.SplitName(value.GetColumnRef().GetFields())
+		return nil, qualifier != a.Name && columnName == name
+	case (operator == "+" || operator == "-") && a.readsOnly(sum.Rexpr, nil):
+		terms, isSum = a.listTerms(sum.Lexpr, name)
+		return append(terms, sum.Rexpr), isSum
+	case operator == "+" && a.readsOnly(sum.Lexpr, nil):
+		terms, isSum = a.listTerms(sum.Rexpr, name)
+		return append(terms, sum.Lexpr), isSum
 	}
-	return qualifier != a.Name && columnName == name
-}
-
-// FindAddend returns the expression of the fields that a adds to or subtracts from the column name, or nil if it does anything else.
-func (a *Action) FindAddend(name string) *pg.Node {
-	for _, node := range a.node.GetUpdateStmt().GetTargetList() {
-		if node.GetResTarget().Name == name && a.isAddition(node.GetResTarget()) {
-			return node.GetResTarget().Val.GetAExpr().Rexpr
-		}
-	}
-	return nil
-}
-
-// isExtremum is true for GREATEST or LEAST of the assigned column and an expression of the fields.
-func (a *Action) isExtremum(assignment *pg.ResTarget) bool {
-	arguments := assignment.Val.GetMinMaxExpr().GetArgs()
-	if len(arguments) != 2 {
-		return false
-	}
-	qualifier, name := syntax.SplitName(arguments[0].GetColumnRef().GetFields())
-	return qualifier != a.Name && name == assignment.Name && a.readsOnly(arguments[1], nil)
+	return nil, false
 }
 
 // readsOnly reports whether expression reads nothing but fields, and the given columns of the target.
@@ -302,15 +290,6 @@ func (a *Action) readsOnly(expression *pg.Node, columns []string) bool {
 		qualifier, name := syntax.SplitName(column.GetFields())
 		return isColumn && qualifier != a.Name && !slices.Contains(columns, name)
 	})
-}
-
-func (a *Action) isAddition(assignment *pg.ResTarget) bool {
-	sum := assignment.Val.GetAExpr()
-	_, operator := syntax.SplitName(sum.GetName())
-	_, name := syntax.SplitName(sum.GetLexpr().GetColumnRef().GetFields())
-	index := a.Target.FindColumn(name)
-	return (operator == "+" || operator == "-") && name == assignment.Name && index >= 0 && a.readsOnly(sum.Rexpr, nil) &&
-		slices.Contains(exactTypeOIDs, a.Target.Columns[index].TypeOID)
 }
 
 func (t *Trigger) listAssignedFields(body *functionBody) []string {

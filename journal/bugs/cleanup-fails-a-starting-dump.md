@@ -1,0 +1,13 @@
+# The cleanup of a large change failed a dump
+
+Found by an independent model tester, in 1 of 48 dumps beside large changes.
+
+**Symptom.** `pg_dump` failed with `relation "pgland_shadow.barrier_1" does not exist`.
+
+**Cause.** It lists the tables, and then locks them. Only the swap waited for a dump that was between the two, and the cleanup did not.
+
+**Fix.** The cleanup asks every node before it drops a job's tables, and the primary again just before it commits. A dump that lists the tables during that commit, or on a standby before its replay, can still fail.
+
+**Cost.** The old files stay on disk until the dump has locked them, which already delayed their removal.
+
+**Test.** `TestTablesOfAJobOutlastADumpThatHasYetToLockThem`.
