@@ -170,7 +170,7 @@ func (c *parsedChange) newCell(protected column, rehearsedCells []rehearsedCell)
 	case !summary.HasMixedAmounts && !protected.isReplacedBySyntax && !summary.isConstantResult(cell.after):
 		cell.rehearsedNumber = summary.FirstChange
 	}
-	if summary.HasPartialAmounts {
+	if summary.HasPartialAmounts || protected.hasNoAmount {
 		cell.rehearsedNumber = nil
 	}
 	if rehearsedCells == nil && len(c.table.Key) > 0 && summary.CoversAllValues {

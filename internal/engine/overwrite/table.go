@@ -48,6 +48,8 @@ type column struct {
 	// and for a column that only hidden code can replace.
 	isModificationTime bool
 	isReplacedBySyntax bool
+	// hasNoAmount is true if an equal difference between two of its numbers does not show that a customer's write is in the result.
+	hasNoAmount bool
 	// rehearsedIndex is the position in TableBaseline.Columns, or -1 if that has no comparable values.
 	rehearsedIndex int
 }
@@ -70,6 +72,7 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 		protected := column{name: definition.Name, index: index, kind: getValueKind(definition), format: getValueFormat(r.catalog, definition), rehearsedIndex: -1}
 		protected.isModificationTime = protected.kind >= kindTimestampWithZone && isModificationTime(definition.Name)
 		protected.isReplacedBySyntax = slices.Contains(analysis.ReplacedColumns, definition.Name) || !slices.Contains(analysis.ComparedColumns, definition.Name)
+		protected.hasNoAmount = slices.Contains(analysis.SelectedColumns, definition.Name) || protected.isReplacedBySyntax && isIdentifier(root, definition.Name)
 		if created.hasRehearsedKey() {
 			protected.rehearsedIndex = slices.IndexFunc(created.rehearsed.Columns, func(stored ColumnBaseline) bool {
 				return stored.Name == protected.name && stored.Format == protected.format
@@ -81,6 +84,12 @@ func (r *Rule) newTable(root *catalog.Table) *table {
 		}
 	}
 	return created
+}
+
+// isIdentifier reports whether the column with this name is in a foreign key of root, or in a unique one.
+func isIdentifier(root *catalog.Table, name string) bool {
+	return slices.Contains(slices.Concat(root.UniqueKeys...), name) ||
+		slices.ContainsFunc(root.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, name) })
 }
 
 func (t *table) hasRehearsedKey() bool {

@@ -188,6 +188,7 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 			analysis.Tables[rootName] = overwrite.TableAnalysis{
 				ComparedColumns: sliceset.Add(analysis.Tables[rootName].ComparedColumns, names...), Exemptions: map[int]overwrite.Exemption{},
 				ReplacedColumns: sliceset.Add(analysis.Tables[rootName].ReplacedColumns, replacedNames...),
+				SelectedColumns: sliceset.Add(analysis.Tables[rootName].SelectedColumns, sliceset.Intersect(current.selectedColumns, replacedNames)...),
 			}
 		}
 	}

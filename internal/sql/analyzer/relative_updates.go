@@ -1,7 +1,7 @@
 package analyzer
 
 // This file finds the assignments that compute a column from itself. They pass no check of the overwrite rule,
-// but only they can pass in a new row by the rehearsed amount.
+// but only they can pass in a new row by the rehearsed amount. It also finds those that only select a value, and so have no amount.
 
 import (
 	"slices"
@@ -68,6 +68,59 @@ func (a *analyzer) isSelectedFrom(target string, assigned *column, env environme
 		}
 		return overwrite.Update{Value: values[position].GetResTarget().GetVal(), IsOldValue: isOldValue, IsBuiltinCall: a.isLibraryCall}.IsRelative()
 	})
+}
+
+// countChoices returns 1 for a constant, more for a value that is one of several constants or stored values, and 0 if it can be computed.
+// The subqueries of value must have been analyzed.
+func (a *analyzer) countChoices(value *pg.Node, env environment) (count int) {
+	var branches []*pg.Node
+	switch node := syntax.Unwrap(value).(type) {
+	case *pg.A_Const:
+		return 1
+	case *pg.ColumnRef:
+		return env.scope.resolve(node).countChoices()
+	case *pg.SubLink:
+		output := a.subLinkOutputs[node]
+		if slices.ContainsFunc(node.Subselect.GetSelectStmt().GetTargetList(), isExtremum) {
+			return maxLiterals
+		} else if output != nil && len(output.columns) == 1 {
+			return output.columns[0].countChoices()
+		}
+	case *pg.TypeCast:
+		branches = []*pg.Node{node.Arg}
+	case *pg.CoalesceExpr:
+		branches = node.Args
+	case *pg.MinMaxExpr:
+		branches = node.Args
+	case *pg.CaseExpr:
+		for _, branch := range node.Args {
+			branches = append(branches, branch.GetCaseWhen().Result)
+		}
+		if node.Defresult != nil {
+			branches = append(branches, node.Defresult)
+		}
+	}
+	for _, branch := range branches {
+		branchCount := a.countChoices(branch, env)
+		if branchCount == 0 {
+			return 0
+		}
+		count += branchCount
+	}
+	return count
+}
+
+// isExtremum reports whether an element of a select list is a call of max or min.
+func isExtremum(target *pg.Node) bool {
+	_, name := syntax.SplitName(target.GetResTarget().GetVal().GetFuncCall().GetFuncname())
+	return name == "max" || name == "min"
+}
+
+func (c *column) countChoices() int {
+	if c.access != nil && c.access.kind == accessScan {
+		return maxLiterals
+	}
+	return len(c.literals)
 }
 
 // listRelativeColumns returns the columns of table that current, its cascade or its BEFORE triggers compute from themselves.

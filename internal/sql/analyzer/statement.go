@@ -86,6 +86,9 @@ func (a *analyzer) analyzeAssignments(target *relation, assignments, conditions 
 			env.site.addDefaultSequences(assigned.attribute)
 		}
 		a.analyzeValue(value, env).mark()
+		if a.countChoices(value, env) > 1 && !slices.Contains(update.relativeColumns, name) {
+			update.selectedColumns = sliceset.Add(update.selectedColumns, name)
+		}
 		if !containsTime(value) {
 			update.replacedColumns = sliceset.Add(update.replacedColumns, name)
 		}

@@ -36,6 +36,8 @@ type write struct {
 	filledColumns []string
 	// relativeColumns lists those of assignedColumns whose new value is computed from the old one, possibly through variables.
 	relativeColumns []string
+	// selectedColumns lists the others that get one of several stored values or constants, without any arithmetic.
+	selectedColumns []string
 	// isNested is false if the write is in the text of a top-level statement.
 	isNested bool
 	// isMove is true for the delete and the insert by which an update moves a row to another partition.
