@@ -9,6 +9,7 @@ Found by an independent model tester, after [the previous fix](searches-needed-a
 | A row of an inheritance child returns in the parent. A delete in a joined table causes a second row. | A search depends only on the insert's table. | The change feed must show no removal from the others. |
 | The file deactivates ended subscriptions, and subscribes a user whose subscription a customer has ended. | A row is intact if its searched columns are. | If the file can update one of those, all columns that it reads count. |
 | A rebuild with a day in its key restores a row. | One replaced key shows that keys identify all rows. | Keys must match all deletes or all inserts. |
+| A file inserts a row for each user and deletes the new duplicates, or catches the error of an `AFTER` trigger that rejects them. | Only an earlier scan decides an insert, and each rehearsed insert stays. | A scan before a later delete or under `EXCEPTION` counts. After a delete of an inserted row, no insert counts as rehearsed. |
 | An unconditional insert, or one under `EXCEPTION`, restores a key of a large table. | A key that the file did not search for was not deleted. | A list covers only the keys that it has looked up. The four exemptions in `findCoveredRows` are deleted. |
 
 Each assumption let an insert pass by default. An insert now passes only if the rehearsal made it with the same values, or a list or the change feed shows that nothing which could prevent it is gone.
@@ -35,4 +36,4 @@ The corpus was rehearsed without its effects, got 5,000 transactions of each sch
 | Proposals that pass, of 302 | 293 | 293, the same ones |
 | Total size of the baselines | 121 MB | 127 MB |
 
-**Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_of_other_tables`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.
+**Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_after_the_insert`, `searches_of_other_tables`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.

@@ -145,7 +145,9 @@ func (r *Recorder) Clone() *Recorder {
 	}
 	copied.rehearsedRows = make(map[uint32]rehearsedRows, len(r.rehearsedRows))
 	for oid, rows := range r.rehearsedRows {
-		copied.rehearsedRows[oid] = rehearsedRows{old: slices.Clip(rows.old), inserted: slices.Clip(rows.inserted), isTruncated: rows.isTruncated}
+		rows.old = slices.Clip(rows.old)
+		rows.inserted = slices.Clip(rows.inserted)
+		copied.rehearsedRows[oid] = rows
 	}
 	copied.builder = r.builder.clone()
 	copied.comparison = r.comparison.clone()
@@ -270,6 +272,9 @@ func (r *Recorder) recordUntrackedWrite(write Write, hasUnknownOrigin bool) erro
 	if err != nil {
 		return err
 	}
+	if hasUnknownOrigin {
+		r.recordDeleteOfInsertedRow(write)
+	}
 	if r.rule.Baseline == nil {
 		r.builder.addChange(change, r.clock, r.rule.Limits)
 	} else {
@@ -283,6 +288,7 @@ func (r *Recorder) recordUntrackedWrite(write Write, hasUnknownOrigin bool) erro
 func (r *Recorder) applyWrite(changeIndex int, write Write) error {
 	if changeIndex == insertedRow {
 		delete(r.lastDeletes, write.Table.RootOID)
+		r.recordDeleteOfInsertedRow(write)
 		if err := r.recordUpdateOfInsertedRow(write); err != nil {
 			return err
 		}

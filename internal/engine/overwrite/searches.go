@@ -231,6 +231,17 @@ type rehearsedRows struct {
 	inserted []version
 	// isTruncated is true if old omits a row.
 	isTruncated bool
+	// hasDeletedInsert is true if the rehearsal may have deleted one of inserted. None of them then counts as rehearsed.
+	hasDeletedInsert bool
+}
+
+// recordDeleteOfInsertedRow ignores an update.
+func (r *Recorder) recordDeleteOfInsertedRow(write Write) {
+	if root := r.getTable(write.Table); root.keepsRows && write.After == nil {
+		rows := r.rehearsedRows[root.OID]
+		rows.hasDeletedInsert = true
+		r.rehearsedRows[root.OID] = rows
+	}
 }
 
 func (r *Recorder) recordRehearsedRow(root *table, row version, isInserted bool) {
@@ -339,6 +350,9 @@ func (r *Recorder) describeSearch(ctx context.Context, keys *keySearch, search S
 	described := r.rule.newSearchBaseline(root.Table, search)
 	bound, _ := r.rule.bindSearch(root.Table, described)
 	written := r.rehearsedRows[root.OID]
+	if written.hasDeletedInsert {
+		written.inserted = nil
+	}
 	if search.IsHidden && keys.insertedCount == 0 { // Hidden code rarely inserts into the other tables that it scans.
 		return *described, nil
 	}

@@ -61,14 +61,23 @@ func (a *analyzer) markReadOnlyQuery(query *pg.SelectStmt, firstIndex int, env e
 // listScansBeforeInserts returns the scans of root, and of its inheritance hierarchy, whose result can decide what the file inserts into it.
 func (a *analyzer) listScansBeforeInserts(root *catalog.Table, hierarchyOIDs []uint32) (scans []*access) {
 	var insertIndexes []int
-	hasInsertInTrigger := false
+	hasWriteInTrigger := false
 	for _, insert := range a.writeSets[root.OID].inserts {
 		insertIndexes = sliceset.Add(insertIndexes, listChangeIndexes(insert.target.site)...)
-		hasInsertInTrigger = hasInsertInTrigger || insert.target.site.runsInTrigger
+		hasWriteInTrigger = hasWriteInTrigger || insert.target.site.runsInTrigger
+	}
+	// A delete after an insert can take it back, and so can a caught error.
+	var deleteIndexes []int
+	for _, deletion := range a.writeSets[root.OID].deletes {
+		isLater := deletion.target.site.isDeferred || slices.ContainsFunc(insertIndexes, func(index int) bool { return index <= deletion.target.site.getLastOrder() })
+		if isLater && !deletion.isMove {
+			deleteIndexes = sliceset.Add(deleteIndexes, listChangeIndexes(deletion.target.site)...)
+			hasWriteInTrigger = hasWriteInTrigger || deletion.target.site.runsInTrigger
+		}
 	}
 	scansTriggerWrite := a.scansTriggerWrite(root)
 	for _, current := range a.accesses {
-		canDecideInsert := current.site.runsInStatement || current.site.isBeforeTrigger || hasInsertInTrigger
+		canDecideInsert := current.site.runsInStatement || current.site.isBeforeTrigger || current.site.catchesErrors || hasWriteInTrigger
 		isRelated := current.table.RootOID == root.OID || slices.Contains(hierarchyOIDs, current.table.OID)
 		if current.kind != accessScan || !isRelated || !canDecideInsert {
 			continue
@@ -76,7 +85,8 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table, hierarchyOIDs []u
 		// Only RETURNING or a trigger can show a later statement whether a top-level UPDATE or DELETE found a row.
 		isTopLevelTarget := current.isPlainTarget && !current.isUnwritten && !current.isNested && !current.hasReturning && !scansTriggerWrite
 		precedesInsert := func(scanIndex int) bool {
-			return slices.ContainsFunc(insertIndexes, func(index int) bool { return index == scanIndex || index > scanIndex && !isTopLevelTarget })
+			isLater := func(index int) bool { return index >= scanIndex }
+			return slices.Contains(insertIndexes, scanIndex) || !isTopLevelTarget && slices.ContainsFunc(slices.Concat(insertIndexes, deleteIndexes), isLater)
 		}
 		if slices.ContainsFunc(listChangeIndexes(current.site), precedesInsert) {
 			scans = append(scans, current)
