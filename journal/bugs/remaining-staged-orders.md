@@ -16,7 +16,7 @@ Reading the code gave four more: an overflow of a partial sum, a unique value be
 
 **Not chosen.** Verifying the staged rows against plain SQL before the swap. The file would have to run on the primary's last state, which takes as long as the landing that `shadow` replaces. A sample of keys misses the one row that a customer's write has made special.
 
-**Cost.** These now land in place or as a series: a cascade beside a `SET NULL`, two `SET NULL`, a recount below a cascade, different amounts for one row under a `CHECK`, and a trigger that inserts a parent and its child. Of the 72 cases of `TestOrderedWritesEqualPlainSQL` with seeds 1 to 6, which are built from such constructs, 21 landed by `shadow` instead of 32.
+**Cost.** These now land in place or as a series: a cascade beside a `SET NULL`, two `SET NULL`, a recount below a cascade, different amounts for one row under a `CHECK`, and a trigger that inserts a parent and its child. Of the 72 cases of `TestOrderedWritesEqualPlainSQL` with seeds 1 to 6, which are built from such constructs, 21 landed by `shadow` instead of 32. Of the corpus's 302 proposals, 242 can be planned, and the new rules decline none that the earlier ones planned. The 20 of those that can fire a counter or a recount also pass the comparison.
 
 **Tests.** `TestConsequencesThatCanObserveEachOtherAreDeclined` and `TestDifferentAdditionsToOneRowAreStagedOnlyIfTheyAreExactAndUnobserved`.
 

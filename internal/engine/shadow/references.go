@@ -2,6 +2,7 @@ package shadow
 
 import (
 	"context"
+	_ "embed" // The catalog query is an embedded file.
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,9 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 	"github.com/pgland/pgland/model"
 )
+
+//go:embed referencing_table.sql
+var referencingTableQuery string
 
 // The values of pg_constraint.confdeltype that staging distinguishes.
 const (
@@ -145,9 +149,16 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 		return err
 	}
 	child := p.program.Catalog.GetTable(key.ChildOID)
+	var hasOtherOwner, hasStatementCode bool
+	err = p.connection.QueryRow(ctx, referencingTableQuery, child.OID, key.OnDelete).Scan(&hasOtherOwner, &hasStatementCode)
+	if err != nil {
+		return err
+	}
 	if p.isCascading(key) {
 		defer func(cause writeCause) { p.cause = cause }(p.cause)
 		p.cause = causeForeignKey
+		defer func(outer triggerContext) { p.triggerContext = outer }(p.triggerContext)
+		p.triggerContext.isDefiner = p.triggerContext.isDefiner || hasOtherOwner
 		sql := fmt.Sprintf(`DELETE FROM %s child USING %s parent WHERE %s`, child.QualifiedName, deleted.QualifiedName, key.Condition)
 		if key.OnDelete == actionSetNull {
 			var assignments []string
@@ -157,6 +168,9 @@ func (p *planner) addDeletionRule(ctx context.Context, parent *table, key foreig
 			sql = fmt.Sprintf(`UPDATE %s child SET %s FROM %s parent WHERE %s`, child.QualifiedName, strings.Join(assignments, ", "), deleted.QualifiedName, key.Condition)
 		}
 		return p.addDataStatement(ctx, sql)
+	}
+	if hasStatementCode {
+		return unsupported.New(unsupported.UseRanges, "%s has a statement trigger or a rule, which runs even if the action finds no row", child.QualifiedName)
 	}
 	description := fmt.Sprintf("deletes a row of %s that %s references", parent.QualifiedName, child.QualifiedName)
 	added := guard{fmt.Sprintf(`SELECT FROM %s parent JOIN %s child ON %s`, deleted.QualifiedName, child.QualifiedName, key.Condition), newDeclination("it %s", description)}

@@ -21,7 +21,8 @@ import (
 type triggerContext struct {
 	// searchPath is "" if it has the same schemas as the role's.
 	searchPath string
-	isDefiner  bool
+	// isDefiner is also true below a cascade, which runs as the owner of its table.
+	isDefiner bool
 }
 
 // enterTrigger returns the context of the writes of trigger, which fires in p.triggerContext.
@@ -31,7 +32,7 @@ func (p *planner) enterTrigger(ctx context.Context, trigger *routine.Trigger) (t
 	case p.triggerContext.searchPath != "" && trigger.InheritsSearchPath():
 		return entered, unsupported.New("Give its function a SET search_path clause.", "it inherits the search path of another trigger's function")
 	case p.triggerContext.isDefiner && trigger.ReadsUser:
-		return entered, unsupported.New(unsupported.UseRanges, "it reads the current user, which another trigger changes")
+		return entered, unsupported.New(unsupported.UseRanges, "it reads the current user, which another trigger or a cascade changes")
 	case trigger.SearchPath == nil || len(trigger.Inserts)+len(trigger.Actions)+len(trigger.Queries) == 0:
 		return entered, nil
 	}

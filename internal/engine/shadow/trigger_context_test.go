@@ -59,3 +59,31 @@ func TestOverloadOfABuiltInFunctionIsNotTakenForRecursion(t *testing.T) {
 		formatRowTrigger("set_slug", "BEFORE UPDATE ON items", `NEW.note := regexp_replace(split_part(NEW.note, ' ', 1), 'n', '-', 'g');`)})
 	f.requireRestrictions(map[string]string{incrementSQL: ""})
 }
+
+func TestCodeThatACascadeRunsDifferentlyIsDeclined(t *testing.T) {
+	t.Parallel()
+	const (
+		schemaSQL = billingSQL + `DELETE FROM bills WHERE id > 50; ALTER TABLE bills ADD FOREIGN KEY (wallet_id) REFERENCES wallets ON DELETE CASCADE;
+			CREATE TABLE history (id int, author name DEFAULT current_user);
+			CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';`
+		otherOwnerSQL = `ALTER TABLE bills OWNER TO pg_checkpoint; GRANT ALL ON bills, history TO PUBLIC`
+		cascadeSQL    = `DELETE FROM wallets`
+		noCascadeSQL  = `DELETE FROM wallets WHERE id > 50`
+	)
+	formatRecord := func(values string) string {
+		return formatRowTrigger("record_author", "BEFORE DELETE ON bills", `IF OLD.id > 50 THEN INSERT INTO history VALUES (`+values+`); END IF; RETURN OLD;`)
+	}
+	for name, test := range map[string]struct{ schema, ownerChange, change, expectedRestriction string }{
+		"user in a trigger":      {formatRecord(`OLD.id, current_user`), otherOwnerSQL, cascadeSQL, "reads the current user"},
+		"user in a default":      {formatRecord(`OLD.id`), otherOwnerSQL, cascadeSQL, "reads the current user"},
+		"the role's own table":   {formatRecord(`OLD.id, current_user`), `SELECT`, cascadeSQL, ""},
+		"statement trigger":      {`CREATE TRIGGER pass BEFORE DELETE ON bills EXECUTE FUNCTION pass();`, `SELECT`, noCascadeSQL, "statement trigger"},
+		"trigger of other event": {`CREATE TRIGGER pass BEFORE UPDATE ON bills EXECUTE FUNCTION pass();`, `SELECT`, noCascadeSQL, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: schemaSQL + test.schema})
+			f.Exec(t, test.ownerChange)
+			f.requireRestrictions(map[string]string{test.change: test.expectedRestriction})
+		})
+	}
+}

@@ -118,8 +118,8 @@ func (p *planner) addTriggerInsert(ctx context.Context, rows piece, insert routi
 	if err != nil {
 		return err
 	}
-	if isDefiner && target.defaultTraits.ReadsUser {
-		return unsupported.New(unsupported.UseRanges, "a default of %s reads the current user, which the trigger changes", target.QualifiedName)
+	if p.triggerContext.isDefiner && target.defaultTraits.ReadsUser {
+		return unsupported.New(unsupported.UseRanges, "a default of %s reads the current user, which a trigger or a cascade changes", target.QualifiedName)
 	}
 	if mayGenerate {
 		target.generatedColumns = addDistinct(target.generatedColumns, insert.Columns...)

@@ -119,3 +119,24 @@ func TestDefinitionThatCannotNameItsOperatorIsDeclined(t *testing.T) {
 		})
 	}
 }
+
+// PostgreSQL builds an index under the search path pg_catalog, where a function's body compares citext as text.
+func TestIndexWhoseFunctionCanDependOnTheSearchPathIsDeclined(t *testing.T) {
+	t.Parallel()
+	const restriction = "has no SET search_path clause"
+	for name, test := range map[string]struct{ definition, expectedRestriction string }{
+		"argument":      {`(note citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note LIKE 'N1%'$$`, restriction},
+		"cast":          {`(note text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note::public.citext LIKE 'N1%'$$`, restriction},
+		"nested call":   {`(note citext) RETURNS bool IMMUTABLE RETURN is_second(note)`, restriction},
+		"own path":      {`(note citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = public AS $$SELECT note LIKE 'N1%'$$`, ""},
+		"bound body":    {`(note citext) RETURNS bool IMMUTABLE RETURN note LIKE 'N1%'`, ""},
+		"built-in type": {`(note text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note LIKE 'N1%'$$`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startScenario(t, scenario{schema: `CREATE EXTENSION citext;` + itemsSQL + `ALTER TABLE items ALTER note TYPE citext;
+				CREATE FUNCTION is_second(note citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note LIKE 'N2%'$$;
+				CREATE FUNCTION is_first` + test.definition + `; CREATE INDEX ON items (id) WHERE is_first(note);`})
+			f.requireRestrictions(map[string]string{incrementSQL: test.expectedRestriction})
+		})
+	}
+}
