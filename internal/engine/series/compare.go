@@ -64,7 +64,7 @@ func (d *Division) Rehearse(ctx context.Context, session *execution.Session, val
 func (d *Division) verifyRebuiltTables(rehearsed *rehearsal.Rehearsal) error {
 	for _, counts := range rehearsed.Result.Tables {
 		baseline := rehearsed.Evidence.Baseline[counts.Table]
-		if baseline == nil || baseline.RebuiltRowCount == 0 || baseline.HasReplacedRows {
+		if baseline == nil || baseline.RebuiltRowCount == 0 || baseline.IsRebuiltByKey {
 			continue
 		}
 		table := d.tables.GetTable(baseline.OID)

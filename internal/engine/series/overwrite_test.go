@@ -47,4 +47,6 @@ func TestSeriesThatRebuildsRowsUnderOtherKeysNeedsTheDirective(t *testing.T) {
 	require.ErrorContains(t, rehearseSource(t, database, batchAccounts+fmt.Sprintf(rebuildFormat, "rollups")), "could restore a row")
 	require.NoError(t, rehearseSource(t, database, directive+"\n"+batchAccounts+fmt.Sprintf(rebuildFormat, "rollups")))
 	require.NoError(t, rehearseSource(t, database, batchAccounts+fmt.Sprintf(rebuildFormat, "totals")))
+	require.ErrorContains(t, rehearseSource(t, database, batchAccounts+`DELETE FROM rollups USING accounts a WHERE a.id = account_id;
+		INSERT INTO rollups (id, account_id) SELECT CASE id WHEN 1 THEN 1 ELSE -id END, id FROM accounts`), "could restore a row")
 }
