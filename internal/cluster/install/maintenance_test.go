@@ -71,6 +71,20 @@ func TestDatabaseVacuumFullWaitsForNoWriterOnATableOfPgland(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// This is expected to fail: VACUUM FULL pg_class needs an exclusive lock on that catalog.
+func TestVacuumFullOfTheCatalogWaitsForNoOpenSchemaChange(t *testing.T) {
+	t.Parallel()
+	locksCatalog := func(url string) bool {
+		migration := pgtest.Connect(t, url)
+		pgtest.Execute(t, migration, `CREATE TABLE items (id int PRIMARY KEY)`)
+		pgtest.Execute(t, migration, `BEGIN; ALTER TABLE items ADD note text`)
+		return pgtest.QueryValue[bool](t, migration, `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'pg_class'::regclass)`)
+	}
+	require.False(t, locksCatalog(pgtest.NewDatabase(t).URL))
+	require.True(t, locksCatalog(installtest.NewDatabase(t, "").AppURL))
+	t.Skip("expected failure: with pgland installed, an open ALTER TABLE holds a lock on pg_class")
+}
+
 // The trigger of a view does not fire under session_replication_role = replica.
 func TestWriterPassesTheGateAfterAChangeOfItsReplicationRole(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 const usualTestRate = 16_000
@@ -114,4 +115,14 @@ func TestSlowCatchUpShowsThatThePrimaryHasNoHeadroom(t *testing.T) {
 		monitor.history.addSamples(usualTestSample, usualTestRate, saturationLifetime/2)
 		assert.Empty(t, monitor.FindHeadroomShortage(), name)
 	}
+}
+
+func TestSmallLandingsWaitForHeadroom(t *testing.T) {
+	monitor := newLoadedMonitor(testLimits)
+	monitor.history.addSamples(exhaustedTestSample, 0, SampleInterval)
+	monitor.history.addSamples(exhaustedTestSample, 1.1*usualTestRate, 3*SampleInterval)
+	monitor.history.addSamples(usualTestSample, usualTestRate, time.Second)
+	require.Contains(t, monitor.FindHeadroomShortage(), "no headroom")
+	require.Empty(t, monitor.history.FindWaitReason(Work{BlocksCustomers: true}, testLimits))
+	t.Skip("expected failure: a landing may block customers a second after they caught up at 1.1 times their rate")
 }
