@@ -10,6 +10,9 @@ Found by an independent model tester, after [the previous fix](searches-needed-a
 | The file deactivates ended subscriptions, and subscribes a user whose subscription a customer has ended. | A row is intact if its searched columns are. | If the file can update one of those, all columns that it reads count. |
 | A rebuild with a day in its key restores a row. | One replaced key shows that keys identify all rows. | Keys must match all deletes or all inserts. |
 | A file inserts a row for each user and deletes the new duplicates, or catches the error of an `AFTER` trigger that rejects them. | Only an earlier scan decides an insert, and each rehearsed insert stays. | A scan before a later delete or under `EXCEPTION` counts. After a delete of an inserted row, no insert counts as rehearsed. |
+| A search by a virtual column misses a soft delete in a row that the file updates. | A captured row has every column. | The stored columns identify such a row. |
+| A profile returns for a user whose reference `ON DELETE SET NULL` has cleared. | Only a scan of a table is a search of it. | A read of such a column is one too. |
+| Dynamic SQL that the rehearsal never reached restores a row. | Hidden code searches only what the rehearsal saw it scan. | Its inserts into other tables need the change feed. |
 | An unconditional insert, or one under `EXCEPTION`, restores a key of a large table. | A key that the file did not search for was not deleted. | A list covers only the keys that it has looked up. The four exemptions in `findCoveredRows` are deleted. |
 
 Each assumption let an insert pass by default. An insert now passes only if the rehearsal made it with the same values, or a list or the change feed shows that nothing which could prevent it is gone.
@@ -24,6 +27,8 @@ While writing the tests I found one more: a column counted as a generated key if
 | List the rows of joined tables and of inheritance children | The landing would have to capture its own writes to each, to tell them from a customer's. |
 
 **Not covered.** A search in two statements, of which the second reads another table, is not tested for deletes from that table. No row of it returns unless the file also inserts into it, and then its own search applies.
+A row also returns if the file decides by a counter or a flag that the customer's delete has changed through a trigger, or by an update that deactivates its own duplicates.
+Treating a read of what a table's delete trigger writes as a search would make every credit that reads a balance depend on the change feed, and refuse it after a failover. `TestCounterOfATriggerRestoresNoRow` is the expected failure.
 Under `shadow`, a rebuild whose keys all matched in the rehearsal is not tested again if the landing inserts other keys.
 
 **Cost.** An unrehearsed key in a large table that is neither generated, above the greatest nor under a listed prefix is refused after any delete from that table, or a change of leader. For a key other than the primary one, so it is after any update.
@@ -36,4 +41,4 @@ The corpus was rehearsed without its effects, got 5,000 transactions of each sch
 | Proposals that pass, of 302 | 293 | 293, the same ones |
 | Total size of the baselines | 121 MB | 127 MB |
 
-**Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_after_the_insert`, `searches_of_other_tables`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.
+**Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_after_the_insert`, `searches_of_other_tables`, `searches_by_a_virtual_column`, `inserts_without_a_scan`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.

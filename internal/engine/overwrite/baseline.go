@@ -25,6 +25,8 @@ type TableBaseline struct {
 	// IsTruncated is true if Rows omits further rows because of the Limits.
 	IsTruncated bool `json:"is_truncated,omitempty"`
 	HasDeletes  bool `json:"has_deletes,omitempty"`
+	// HasInserts is set only for a file with hidden writes.
+	HasInserts bool `json:"has_inserts,omitempty"`
 	// HasReplacedRows is true if the rehearsal inserted a unique key that it had deleted.
 	HasReplacedRows bool `json:"has_replaced_rows,omitempty"`
 	// Keys has the unique keys of which the file can insert a value.

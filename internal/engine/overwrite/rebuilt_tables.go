@@ -73,7 +73,7 @@ func (r *Recorder) listIncompleteRebuilds(result model.Result) (tables []rebuilt
 // VerifyRebuiltTables lets [Recorder.CheckRebuiltTables] pass each table in which nobody has deleted or updated a row. testRemoval can be nil.
 func (r *Recorder) VerifyRebuiltTables(ctx context.Context, result model.Result, testRemoval RemovalTest) error {
 	for _, rebuilt := range r.listIncompleteRebuilds(result) {
-		isIntact, err := testRemoval.isIntact(ctx, rebuilt.rehearsed.getFeedTable(rebuilt.root), rebuilt.root.ListColumnNames())
+		isIntact, err := testRemoval.isIntact(ctx, r.rule.findFeedTable(rebuilt.root), rebuilt.root.ListColumnNames())
 		if err != nil {
 			return err
 		}

@@ -27,8 +27,14 @@ func (r *Rule) bindSearches(root *catalog.Table) (searches []*boundSearch) {
 		return nil
 	}
 	var rehearsed []SearchBaseline
-	if table := r.Baseline.findTable(root); table != nil {
+	table := r.Baseline.findTable(root)
+	if table != nil {
 		rehearsed = slices.Clip(table.Searches)
+	}
+	// Hidden code that the rehearsal did not reach can search any table.
+	_, hasVisibleInsert := r.Analysis.Inserts[root.QualifiedName]
+	if !hasVisibleInsert && len(rehearsed) == 0 && (table == nil || !table.HasInserts && !table.isUnknown) {
+		rehearsed = append(rehearsed, *r.newSearchBaseline(root, Search{IsHidden: true}))
 	}
 	for _, search := range r.Analysis.Inserts[root.QualifiedName].Searches {
 		isRehearsed := slices.ContainsFunc(rehearsed, func(other SearchBaseline) bool {
@@ -194,7 +200,7 @@ func (c searchComparison) testManyRows(ctx context.Context, groups []searchedPai
 		return false, nil
 	}
 	root := c.unverifiedInserts[groups[0]].violation.table
-	return testRemoval.isIntact(ctx, root.rehearsed.getFeedTable(root.Table), groups[0].search.RowColumns)
+	return testRemoval.isIntact(ctx, root.feedTable, groups[0].search.RowColumns)
 }
 
 // verifyGroups takes the keys of c.unverifiedInserts that belong to one search.

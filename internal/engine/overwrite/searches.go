@@ -286,8 +286,8 @@ func (r *Rule) listExecutedSearches(root *catalog.Table, executed *footprint.Foo
 		if slices.Contains(hierarchyOIDs, oid) {
 			columnNames = r.catalog.GetTable(oid).ListColumnNames()
 		}
-		if oid != root.OID {
-			hidden.AddOtherTable(r.describeFeedTable(oid, executed), columnNames)
+		if oid != root.OID && r.catalog.GetTable(oid) != nil {
+			hidden.AddOtherTable(footprint.DescribeTable(r.catalog, oid), columnNames)
 		}
 	}
 	return append(searches, hidden)
@@ -313,6 +313,10 @@ func findReadRows(root *catalog.Table, executed *footprint.Footprint) filter.Fil
 func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBaseline {
 	described := &SearchBaseline{Search: search, CoveredGroups: filter.None()}
 	inserts := r.Analysis.Inserts[root.QualifiedName]
+	// A captured row has no value for a virtual column, so the stored ones identify a row instead.
+	usesVirtualColumn := slices.ContainsFunc(root.Columns, func(definition catalog.Column) bool {
+		return definition.IsVirtual && slices.Contains(slices.Concat(search.TestedColumns, search.UsedColumns), definition.Name)
+	})
 	for _, definition := range root.Columns {
 		name := definition.Name
 		hasKnownEquality := definition.IsDeterministic && (keyClasses[definition.OutputFunction] != "" || definition.OutputFunction == "citextout")
@@ -324,7 +328,8 @@ func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBase
 		if isGrouped {
 			described.GroupColumns = append(described.GroupColumns, name)
 		}
-		if isUsed || slices.Contains(root.Key, name) || len(root.Key)+len(search.TestedColumns)+len(search.UsedColumns) == 0 {
+		needsAllColumns := usesVirtualColumn || len(root.Key)+len(search.TestedColumns)+len(search.UsedColumns) == 0
+		if !definition.IsVirtual && (isUsed || slices.Contains(root.Key, name) || needsAllColumns) {
 			described.RowColumns = append(described.RowColumns, name)
 		}
 		if !isVolatile && (isUsed || !definition.IsGenerated) {

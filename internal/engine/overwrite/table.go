@@ -10,6 +10,7 @@ import (
 
 	"github.com/pgland/pgland/internal/control/rowlog"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 )
 
@@ -34,6 +35,8 @@ type table struct {
 	keyFormat string
 	// rehearsed is nil if the rule has no baseline, or if that has no row of the table.
 	rehearsed *TableBaseline
+	// feedTable is the result of [Rule.findFeedTable].
+	feedTable *footprint.Table
 }
 
 type column struct {
@@ -56,7 +59,7 @@ type column struct {
 
 func (r *Rule) newTable(root *catalog.Table) *table {
 	analysis := r.Analysis.Tables[root.QualifiedName]
-	created := &table{Table: root, exemptions: analysis.Exemptions, rehearsed: r.Baseline.findTable(root)}
+	created := &table{Table: root, exemptions: analysis.Exemptions, rehearsed: r.Baseline.findTable(root), feedTable: r.findFeedTable(root)}
 	created.insertedKeys = r.listRecordedKeys(root)
 	created.searches = r.bindSearches(root)
 	created.keepsRows = r.Baseline == nil && r.ComparesSearchedRows(root)

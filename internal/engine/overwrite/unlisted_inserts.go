@@ -22,26 +22,16 @@ func (t RemovalTest) isIntact(ctx context.Context, table *footprint.Table, colum
 	return err == nil && !mayHaveRemoval, err
 }
 
-// describeFeedTable returns the argument of a RemovalTest for a root table, of which executed can name only partitions.
-func (r *Rule) describeFeedTable(rootOID uint32, executed *footprint.Footprint) footprint.Table {
-	described, isDescribed := executed.Tables[rootOID]
-	if isDescribed {
-		return described
-	}
-	described = footprint.Table{Name: r.catalog.GetTable(rootOID).QualifiedName, RootOID: rootOID, IsCovered: true}
-	for _, leaf := range r.catalog.ListLeaves(rootOID) {
-		described.Leaves = append(described.Leaves, leaf.OID)
-		described.IsCovered = described.IsCovered && leaf.IsCovered()
-	}
-	return described
-}
-
-// getFeedTable returns t.FeedTable, or nil unless t, which can be nil, describes root.
-func (t *TableBaseline) getFeedTable(root *catalog.Table) *footprint.Table {
-	if t == nil || t.OID != root.OID {
+// findFeedTable returns the argument of a RemovalTest for root, or nil if the baseline describes another table of that name.
+func (r *Rule) findFeedTable(root *catalog.Table) *footprint.Table {
+	rehearsed := r.Baseline.findTable(root)
+	switch {
+	case rehearsed != nil && rehearsed.OID != root.OID:
 		return nil
+	case rehearsed != nil && rehearsed.FeedTable != nil:
+		return rehearsed.FeedTable
 	}
-	return t.FeedTable
+	return new(footprint.DescribeTable(r.catalog, root.OID))
 }
 
 // unlistedRows identifies the table of an insert, and the arguments of a RemovalTest.
@@ -61,8 +51,7 @@ type unlistedInserts struct {
 
 // addUnlistedInsert takes an insert that passes if no row of its table has lost its values in columnNames.
 func (c *comparison) addUnlistedInsert(found *violation, columnNames []string) {
-	root := found.table
-	c.addRemovalTest(found, root.OID, root.rehearsed.getFeedTable(root.Table), columnNames)
+	c.addRemovalTest(found, found.table.OID, found.table.feedTable, columnNames)
 }
 
 // addOtherTableTests takes an insert that passes only if no row of tables has lost its searched values.

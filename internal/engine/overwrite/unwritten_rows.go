@@ -150,8 +150,11 @@ func (r *Recorder) AddKeys(ctx context.Context, querier catalog.Querier, baselin
 			rehearsed := builder.getTable(r.getTable(root))
 			rehearsed.Searches = append(rehearsed.Searches, described)
 		}
+		if insertedCount > 0 && r.rule.Analysis.HasHiddenWrites {
+			builder.getTable(r.getTable(root)).HasInserts = true
+		}
 		if rehearsed := baseline[root.QualifiedName]; rehearsed != nil {
-			rehearsed.FeedTable = new(r.rule.describeFeedTable(root.OID, executed))
+			rehearsed.FeedTable = new(footprint.DescribeTable(r.rule.catalog, root.OID))
 		}
 	}
 	r.markRebuiltTables(baseline, result)

@@ -301,3 +301,25 @@ func TestTraceNarrowsSchemaObjects(t *testing.T) {
 		assert.Equal(t, dependsOnAll, target.DependsOnObject(f.tables.FindTable("", "members").OID), condition)
 	}
 }
+
+// A plan names other columns or tables for these reads than the SQL does.
+func TestReadsUnderAnotherNameConflict(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `
+		CREATE TABLE lines (id int PRIMARY KEY, quantity int); INSERT INTO lines VALUES (1, 1);
+		DO $$ BEGIN EXECUTE 'ALTER TABLE lines ADD total int GENERATED ALWAYS AS (quantity * 10) '
+		  || CASE WHEN current_setting('server_version_num')::int >= 180000 THEN 'VIRTUAL' ELSE 'STORED' END; END $$;
+		CREATE TABLE documents (id int PRIMARY KEY, amount int);
+		CREATE TABLE invoices (number int, PRIMARY KEY (id)) INHERITS (documents); INSERT INTO invoices VALUES (1, 1, 1);
+		CREATE TABLE copies (amount int)`)
+	f.method = footprint.MethodObserved
+	for _, current := range []struct{ statements, write string }{
+		{"INSERT INTO copies SELECT total FROM lines WHERE id = i;", "UPDATE lines SET quantity = quantity + 1"},
+		{"INSERT INTO copies SELECT amount FROM documents WHERE id = i; PERFORM number FROM invoices WHERE id = i;", "UPDATE invoices SET amount = amount + 1"},
+	} {
+		tracedCount := f.tracedCount
+		source := "DO $$ BEGIN FOR i IN 1..2 LOOP " + current.statements + " END LOOP; END $$"
+		assert.NotEmpty(t, f.sealAfterWrite(t, source, current.write, beforeSeal), source)
+		assert.Greater(t, f.tracedCount, tracedCount, source)
+	}
+}

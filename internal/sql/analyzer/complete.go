@@ -108,7 +108,7 @@ func (c *completion) addTable(oid uint32) {
 	}
 	c.result.Tables[oid] = footprint.Table{Name: fmt.Sprint("the table with OID ", oid), RootOID: oid, Leaves: []uint32{oid}}
 	if c.catalog.GetTable(oid) != nil {
-		c.result.Tables[oid] = describeTable(c.catalog, oid)
+		c.result.Tables[oid] = footprint.DescribeTable(c.catalog, oid)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/engine/overwrite"
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
@@ -126,6 +127,9 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 		search.SpansInheritance = search.SpansInheritance || spansInheritance
 		a.addDecidingReads(search, scan, root)
 	}
+	if a.readsClearedReference(root) {
+		findSearch(&inserts, nil).Rows = filter.All()
+	}
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
 	inserts.IsSearched = len(scans) > 0
 	inserts.LowerCaseKeys = a.listLowerCaseKeys(root)
@@ -138,6 +142,15 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 	return inserts
 }
 
+// readsClearedReference reports whether the change scans a column that a delete from root sets to NULL or its default. That is a search of all its rows.
+func (a *analyzer) readsClearedReference(root *catalog.Table) bool {
+	return slices.ContainsFunc(a.accesses, func(current *access) bool {
+		return current.kind == accessScan && current.site.runsInStatement && slices.ContainsFunc(current.table.ForeignKeys, func(key catalog.ForeignKey) bool {
+			return (key.OnDelete == "n" || key.OnDelete == "d") && a.catalog.GetRoot(key.ReferencedOID) == root && sliceset.ContainsAny(current.listUsedColumns(), key.Columns)
+		})
+	})
+}
+
 // addDecidingReads adds to search what decides, apart from its own columns, which rows scan finds before an insert into root.
 func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root *catalog.Table) {
 	// An earlier update can compute a searched column from any other.
@@ -148,26 +161,31 @@ func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root
 		}
 	}
 	if scan.table.RootOID != root.OID {
-		search.AddOtherTable(describeTable(a.catalog, scan.table.RootOID), search.UsedColumns)
+		search.AddOtherTable(footprint.DescribeTable(a.catalog, scan.table.RootOID), search.UsedColumns)
 	}
 	for _, other := range slices.Concat(scan.joinedAccesses...) {
 		if other.kind == accessScan && other.table.RootOID != root.OID && !other.isSource {
-			search.AddOtherTable(describeTable(a.catalog, other.table.RootOID), other.listUsedColumns())
+			search.AddOtherTable(footprint.DescribeTable(a.catalog, other.table.RootOID), other.listUsedColumns())
 		}
 	}
 }
 
-// addSearch adds scan to the element of inserts.Searches that has equatedColumns, and returns that.
-func addSearch(inserts *overwrite.InsertAnalysis, scan *access, equatedColumns []string) *overwrite.Search {
+// findSearch returns the element of inserts.Searches for equatedColumns, which it adds if there is none.
+func findSearch(inserts *overwrite.InsertAnalysis, equatedColumns []string) *overwrite.Search {
 	index := slices.IndexFunc(inserts.Searches, func(search overwrite.Search) bool { return slices.Equal(search.EquatedColumns, equatedColumns) })
 	if index < 0 && len(inserts.Searches) >= maxSearches && len(equatedColumns) > 0 {
-		return addSearch(inserts, scan, nil)
+		return findSearch(inserts, nil)
 	}
 	if index < 0 {
 		index = len(inserts.Searches)
 		inserts.Searches = append(inserts.Searches, overwrite.Search{EquatedColumns: equatedColumns, Rows: filter.None()})
 	}
-	search := &inserts.Searches[index]
+	return &inserts.Searches[index]
+}
+
+// addSearch adds scan to the result of findSearch, and returns that.
+func addSearch(inserts *overwrite.InsertAnalysis, scan *access, equatedColumns []string) *overwrite.Search {
+	search := findSearch(inserts, equatedColumns)
 	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
 	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
 	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pgland/pgland/internal/base/sliceset"
 	"github.com/pgland/pgland/internal/sql/analyzer/trace"
+	"github.com/pgland/pgland/internal/sql/catalog"
 	"github.com/pgland/pgland/internal/sql/footprint"
 	"github.com/pgland/pgland/internal/sql/footprint/filter"
 	"github.com/pgland/pgland/internal/sql/syntax"
@@ -38,7 +39,7 @@ type observer struct {
 	// sharedSite has all traced parts as origins, and sitesByLabel one each.
 	sharedSite   *site
 	sitesByLabel map[int]*site
-	// predictedColumns has, by root OID, every column that can matter. It is nil for opaque code.
+	// predictedColumns has, by root OID, every column that can matter. It omits a table if any can, and is nil for opaque code.
 	predictedColumns map[uint32][]string
 	// describedObjects lists the relations whose catalog rows were read.
 	describedObjects []uint32
@@ -93,6 +94,15 @@ func (a *Analysis) indexUsedColumns() map[uint32][]string {
 	}
 	for _, current := range a.accesses {
 		columns[current.table.RootOID] = sliceset.Add(columns[current.table.RootOID], current.listUsedColumns()...)
+	}
+	// A plan has the expression of a virtual column in place of its name.
+	for _, current := range a.accesses {
+		isVirtual := func(definition catalog.Column) bool {
+			return definition.IsVirtual && slices.Contains(columns[current.table.RootOID], definition.Name)
+		}
+		if slices.ContainsFunc(current.table.Columns, isVirtual) {
+			delete(columns, current.table.RootOID)
+		}
 	}
 	return columns
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -348,7 +347,7 @@ func (s *schema) omitSkippedTriggers(table *tableDefinition) *tableDefinition {
 
 func (t *tableDefinition) complete(s *schema, oid uint32) error {
 	t.Table = s.catalog.GetTable(oid)
-	t.description = describeTable(s.catalog, oid)
+	t.description = footprint.DescribeTable(s.catalog, oid)
 	implicit := s.getImplicitCode()
 	for _, column := range t.Columns {
 		current := t.Attributes[column.Name]
@@ -372,32 +371,6 @@ func (t *tableDefinition) complete(s *schema, oid uint32) error {
 		trigger.statement = parseStatement(trigger.Definition).GetCreateTrigStmt()
 	}
 	return s.err
-}
-
-func describeTable(tables *catalog.Catalog, oid uint32) footprint.Table {
-	table := tables.GetTable(oid)
-	description := footprint.Table{Name: table.QualifiedName, RootOID: table.RootOID, IsCovered: true}
-	for index, leaf := range tables.ListLeaves(oid) {
-		description.Leaves = append(description.Leaves, leaf.OID)
-		description.IsCovered = description.IsCovered && leaf.IsCovered()
-		identity := slices.Sorted(slices.Values(leaf.ReplicaIdentity))
-		if index == 0 {
-			description.Identity = identity
-		}
-		if !slices.Equal(identity, description.Identity) || leaf.HasFullIdentity || mayPrintUnlikeFeed(leaf, identity) {
-			description.Identity = nil
-		}
-	}
-	return description
-}
-
-// mayPrintUnlikeFeed reports whether the text of one of the named columns can depend on search_path or lc_monetary,
-// which a probe does not share with the change feed. The elements of a container can have any type.
-func mayPrintUnlikeFeed(table *catalog.Table, names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool {
-		output := table.Columns[table.FindColumn(name)].OutputFunction
-		return strings.HasPrefix(output, "reg") || slices.Contains([]string{"cash_out", "array_out", "record_out"}, output)
-	})
 }
 
 // hasInheritanceChildren is true for a parent in plain inheritance, whose
