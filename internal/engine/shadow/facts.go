@@ -48,8 +48,9 @@ type columnFacts struct {
 	TypeName  string `json:"type_name"`
 	IsVirtual bool   `json:"is_virtual"`
 	// TimestampType is the base type with its precision, or "" unless that is timestamp or timestamptz.
-	TimestampType string `json:"timestamp_type"`
-	IsJSON        bool   `json:"is_json"`
+	TimestampType  string `json:"timestamp_type"`
+	IsTextOrNumber bool   `json:"is_text_or_number"`
+	IsJSON         bool   `json:"is_json"`
 	// ForbidsToast is true after SET STORAGE PLAIN, which leaves existing values out of line.
 	ForbidsToast bool `json:"forbids_toast"`
 	// Generation is the expression of a generated column, and Inputs has the columns in it.

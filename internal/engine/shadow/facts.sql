@@ -33,6 +33,7 @@ SELECT json_build_object(
           WITH RECURSIVE bases (oid, modifier) AS (
             SELECT atttypid, atttypmod UNION ALL SELECT typbasetype, typtypmod FROM bases JOIN pg_type USING (oid) WHERE typtype = 'd')
           SELECT format_type(oid, modifier) FROM bases WHERE oid IN ('pg_catalog.timestamptz'::regtype, 'pg_catalog.timestamp'::regtype)),
+        'is_text_or_number', pg_basetype(atttypid) = ANY ('{pg_catalog.text, pg_catalog.varchar, pg_catalog.int4, pg_catalog.int8, pg_catalog.numeric, pg_catalog.float8}'::regtype[]),
         'is_json', pg_basetype(atttypid) IN ('pg_catalog.json'::regtype, 'pg_catalog.jsonb'::regtype),
         'is_virtual', attgenerated = 'v',
         'forbids_toast', attstorage = 'p' AND typstorage <> 'p',

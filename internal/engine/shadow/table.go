@@ -36,6 +36,8 @@ type table struct {
 	// protectedColumns must keep their values, because a constraint relies on that.
 	protectedColumns  []string
 	guardedReferences []guardedReference
+	// timeTraits are those of the whole change, for the guards of time_order.go.
+	timeTraits routine.Traits
 	// generatedColumns are those to which a generated value can be assigned.
 	generatedColumns []string
 

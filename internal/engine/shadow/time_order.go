@@ -5,6 +5,7 @@ package shadow
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ var logTimeNames = []string{
 	"recorded_at", "recorded_on", "stamp", "timestamp",
 }
 
+// timeNamePattern matches the names of the text and number columns that can store a time.
+var timeNamePattern = regexp.MustCompile(`(?i:^(start|end|valid)|(^|_)(at|on|from|to|until|since|start|end|ts|ms|millis|seconds)$|time|date($|_)|epoch)|[a-z](At|On|From|To|Until)$`)
+
 func normalizeTimeName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "")) }
 
 func isLogTime(name string) bool {
@@ -29,6 +33,7 @@ func (p *planner) addTimeOrderGuards(t *table) {
 	if !p.UsesTime {
 		return
 	}
+	t.timeTraits = p.Traits
 	violation := newDeclination("it would store now() in %s beside a time of that row which is later than the start of staging", t.QualifiedName)
 	violation.Hint = "Exclude such rows with a condition like created_at <= now(), or make the change a series."
 	addGuard := func(owner *unit, formatOrigins formatter) {
@@ -43,42 +48,63 @@ func (p *planner) addTimeOrderGuards(t *table) {
 	}
 }
 
-// timestampColumn is a column of the row t whose base type is typeName.
+// timestampColumn is a column of the row t whose base type is typeName, or that can store a time as text or a number.
 type timestampColumn struct {
 	name     string
 	typeName string
+	isParsed bool
+	// allowsDeadlines is true if the change can compute a time that is whole seconds after the staged one.
+	allowsDeadlines bool
 }
 
 func (t *table) listTimestampColumns() (columns []timestampColumn) {
 	for _, name := range t.ListColumnNames() {
-		if t.facts.Columns[name].TimestampType != "" {
-			columns = append(columns, timestampColumn{name, t.facts.Columns[name].TimestampType})
+		facts := t.facts.Columns[name]
+		column := timestampColumn{name: name, typeName: facts.TimestampType, allowsDeadlines: t.timeTraits.AddsToTime}
+		if facts.IsTextOrNumber && timeNamePattern.MatchString(name) {
+			column.typeName = "pg_catalog.timestamptz"
+			column.isParsed = true
+		}
+		if column.typeName != "" {
+			columns = append(columns, column)
 		}
 	}
 	return columns
 }
 
-// formatValue returns the column of the row alias, in c's base type.
-func (c timestampColumn) formatValue(alias, name string) string {
-	return fmt.Sprintf(`CAST(%s.%s AS %s)`, alias, syntax.QuoteIdentifier(name), c.typeName)
+// mayComputeLaterTime is true if the change itself can give the column name any time after the staged one.
+func (t *table) mayComputeLaterTime(name string) bool {
+	return t.mayBeGenerated(name) && (t.timeTraits.ReadsClock || t.timeTraits.AddsToTime)
+}
+
+// formatValue returns c in the row alias, as a value of typeName.
+func (c timestampColumn) formatValue(alias, typeName string) string {
+	value := joinColumns(alias, []string{c.name})
+	if c.isParsed {
+		value = fmt.Sprintf(`pgland_shadow.parse_time(%s::pg_catalog.text, CURRENT_TIMESTAMP)`, value)
+	}
+	return fmt.Sprintf(`CAST(%s AS %s)`, value, typeName)
 }
 
 // formatStagedTimeComparison compares c with the staged time, at its precision.
 func (c timestampColumn) formatStagedTimeComparison(operator string) string {
-	return fmt.Sprintf(`%s OPERATOR(pg_catalog.%s) CAST(CURRENT_TIMESTAMP AS %s)`, c.formatValue("t", c.name), operator, c.typeName)
+	return fmt.Sprintf(`%s OPERATOR(pg_catalog.%s) CAST(CURRENT_TIMESTAMP AS %s)`, c.formatValue("t", c.typeName), operator, c.typeName)
 }
 
 // formatIsDuringStaging returns the condition that c is after the staged time, and not in the future.
 func (c timestampColumn) formatIsDuringStaging() string {
 	return fmt.Sprintf(`(%s AND %s OPERATOR(pg_catalog.<=) CAST(pg_catalog.clock_timestamp() AS %s))`,
-		c.formatStagedTimeComparison(">"), c.formatValue("t", c.name), c.typeName)
+		c.formatStagedTimeComparison(">"), c.formatValue("t", c.typeName), c.typeName)
 }
 
-// formatIsCustomersTime also requires that c is not the staged time plus whole seconds, as a deadline is.
+// formatIsCustomersTime also requires that c is not the staged time plus whole seconds, if it can be a deadline.
 // It recognizes a customer's time whatever has passed it to c.
 func (c timestampColumn) formatIsCustomersTime() string {
+	if !c.allowsDeadlines {
+		return c.formatIsDuringStaging()
+	}
 	return fmt.Sprintf(`CASE WHEN %s THEN pg_catalog.mod(EXTRACT(epoch FROM %s OPERATOR(pg_catalog.-) CAST(CURRENT_TIMESTAMP AS %s)), 1) OPERATOR(pg_catalog.<>) 0 END`,
-		c.formatIsDuringStaging(), c.formatValue("t", c.name), c.typeName)
+		c.formatIsDuringStaging(), c.formatValue("t", c.typeName), c.typeName)
 }
 
 // mayEndPeriod is false if the staged time in c only says when its row was written.
@@ -110,7 +136,7 @@ func (t *table) formatInvertedUpdates() formatter {
 			if column.mayEndPeriod() {
 				periodEnds = append(periodEnds, column.formatStagedTimeComparison("="))
 			}
-			if !t.mayBeGenerated(column.name) {
+			if !t.mayComputeLaterTime(column.name) {
 				assignedTimes = append(assignedTimes, column.formatIsCustomersTime())
 			}
 		case !isWritten:
@@ -162,15 +188,15 @@ func (f *fragment) hasSourceColumn(name string) bool {
 	return f.owner.table != nil && f.owner.table.FindColumn(name) >= 0
 }
 
-// formatIsCopy returns the condition that column equals sourceName in the live row s of the origin, and that s meets condition.
-func (f *fragment) formatIsCopy(w workspace, column timestampColumn, sourceName, condition string) string {
+// formatIsCopy returns the condition that column equals sourceColumn in the live row s of the origin, and that s meets condition.
+func (f *fragment) formatIsCopy(w workspace, column, sourceColumn timestampColumn, condition string) string {
 	source := f.owner.table
 	var originKey []string
 	for _, name := range source.Key {
 		originKey = append(originKey, w.expand(source, `(t.%s::{keys}).%s`, originColumn, syntax.QuoteIdentifier(name)))
 	}
 	return w.expand(source, `EXISTS (SELECT FROM {table} s WHERE %s AND %s OPERATOR(pg_catalog.=) %s AND %s OFFSET 0)`,
-		source.formatKeyMatch(source.listKeyColumns("s"), originKey), column.formatValue("t", column.name), column.formatValue("s", sourceName), condition)
+		source.formatKeyMatch(source.listKeyColumns("s"), originKey), column.formatValue("t", column.typeName), sourceColumn.formatValue("s", column.typeName), condition)
 }
 
 // listRenamedCopies returns the conditions under which column has a later time from another column of the origin.
@@ -179,7 +205,7 @@ func (f *fragment) listRenamedCopies(w workspace, column timestampColumn) (condi
 		return nil
 	}
 	for _, sourceColumn := range f.owner.table.listTimestampColumns() {
-		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, sourceColumn.name, "true"))
+		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, sourceColumn, "true"))
 	}
 	return conditions
 }
@@ -187,19 +213,25 @@ func (f *fragment) listRenamedCopies(w workspace, column timestampColumn) (condi
 // listPeriodStarts returns the conditions under which column has a later time that the origin's staged row k does not keep under that name.
 func (f *fragment) listPeriodStarts(w workspace, column timestampColumn) (conditions []string) {
 	isCopy := "false"
-	if f.hasSourceColumn(column.name) && f.owner.table.facts.Columns[column.name].TimestampType != "" {
-		isCopy = f.formatIsCopy(w, column, column.name, "true")
-		isReplaced := w.expand(f.owner.table, `EXISTS (SELECT FROM {work} k WHERE {k=s} AND %s OPERATOR(pg_catalog.<>) %s)`,
-			column.formatValue("k", column.name), column.formatValue("s", column.name))
-		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, column.name, isReplaced))
+	var sourceColumns []timestampColumn
+	if f.owner.table != nil {
+		sourceColumns = f.owner.table.listTimestampColumns()
 	}
-	if !f.table.mayBeGenerated(column.name) {
+	index := slices.IndexFunc(sourceColumns, func(source timestampColumn) bool { return source.name == column.name })
+	if index >= 0 {
+		source := sourceColumns[index]
+		isCopy = f.formatIsCopy(w, column, source, "true")
+		isReplaced := w.expand(f.owner.table, `EXISTS (SELECT FROM {work} k WHERE {k=s} AND %s OPERATOR(pg_catalog.<>) %s)`,
+			source.formatValue("k", column.typeName), source.formatValue("s", column.typeName))
+		conditions = append(conditions, column.formatIsDuringStaging()+` AND `+f.formatIsCopy(w, column, source, isReplaced))
+	}
+	if !f.table.mayComputeLaterTime(column.name) {
 		conditions = append(conditions, column.formatIsCustomersTime()+` AND NOT `+isCopy)
 	}
 	return conditions
 }
 
-// formatInvertedDocuments returns a query for the origins of the rows with a JSON object that has the staged time and a customer's
+// formatInvertedDocuments returns a query for the origins of the rows with a JSON object or array, at any depth, that has the staged time and a customer's
 // time. A column or a key with the name of one of the origin's columns is a copy of that. It returns nil if f cannot have such a row.
 func (f *fragment) formatInvertedDocuments() formatter {
 	copiedKeys := []string{"''"}
@@ -210,9 +242,9 @@ func (f *fragment) formatInvertedDocuments() formatter {
 	}
 	var conditions []string
 	for _, name := range f.table.ListColumnNames() {
-		if f.table.facts.Columns[name].IsJSON && !f.hasSourceColumn(name) && !f.table.mayBeGenerated(name) {
-			conditions = append(conditions, fmt.Sprintf(`pgland_shadow.has_inverted_period(t.%s::pg_catalog.text, CURRENT_TIMESTAMP, ARRAY[%s], '{%s, updatedat, modifiedat}')`,
-				syntax.QuoteIdentifier(name), strings.Join(copiedKeys, ", "), normalizeTimeName(strings.Join(logTimeNames, ", "))))
+		if f.table.facts.Columns[name].IsJSON && !f.hasSourceColumn(name) && !f.table.mayComputeLaterTime(name) {
+			conditions = append(conditions, fmt.Sprintf(`pgland_shadow.has_inverted_period(t.%s::pg_catalog.text, CURRENT_TIMESTAMP, ARRAY[%s], '{%s, updatedat, modifiedat, new, newvalue}', %t)`,
+				syntax.QuoteIdentifier(name), strings.Join(copiedKeys, ", "), normalizeTimeName(strings.Join(logTimeNames, ", ")), f.table.timeTraits.AddsToTime))
 		}
 	}
 	if len(conditions) == 0 {

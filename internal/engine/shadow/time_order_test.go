@@ -53,6 +53,27 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 		"period in JSON": {
 			formatHistory(`period json`, `json_build_object('from', OLD.updated_at, 'to', now())`), raiseSQL, updateSQL, "later than the start of staging",
 		},
+		"period in nested JSON": {
+			formatHistory(`entry jsonb`, `jsonb_build_object('versions', jsonb_build_array(jsonb_build_object('from', OLD.updated_at, 'to', now())))`),
+			raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"period in JSON beside a random value": {
+			formatHistory(`entry jsonb`, `jsonb_build_object('event', gen_random_uuid(), 'from', OLD.updated_at, 'to', now())`), raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"period as text": {formatHistory(`valid_from text, valid_to text`, `OLD.updated_at, now()`), raiseSQL, updateSQL, "later than the start of staging"},
+		"period in milliseconds": {
+			formatHistory(`valid_from bigint, valid_to bigint`, `extract(epoch FROM OLD.updated_at) * 1000, extract(epoch FROM now()) * 1000`),
+			raiseSQL, updateSQL, "later than the start of staging",
+		},
+		"end of a new row as a number": {
+			`ALTER TABLE plans ALTER ended_at TYPE numeric USING NULL;`, `UPDATE plans SET ended_at = extract(epoch FROM now())`, insertSQL, "later than the start of staging",
+		},
+		"whole seconds from a join": {
+			contractsSQL + `CREATE TABLE periods (id int PRIMARY KEY, started_at timestamptz(0), closed_at timestamptz(0));`,
+			raiseSQL + `; INSERT INTO periods SELECT id, signed_at, now() FROM plans JOIN contracts USING (id)`,
+			`SELECT pg_sleep(1); UPDATE contracts SET signed_at = clock_timestamp() WHERE id = 7`, "later than the start of staging",
+		},
+		"number that is no time": {formatHistory(`valid_count bigint, sent_at bigint`, `NEW.price, extract(epoch FROM now())`), raiseSQL, updateSQL, ""},
 		"computed start": {
 			formatHistory(`valid_from timestamptz, valid_to timestamptz`, `OLD.updated_at + '1 microsecond', now()`), raiseSQL, updateSQL, "later than the start of staging",
 		},
@@ -74,6 +95,10 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 			formatHistory(`new_row jsonb, entry jsonb, scalar jsonb, invalid json`,
 				`to_jsonb(NEW), jsonb_build_object('at', now(), 'old', OLD, 'previous', OLD.updated_at), to_jsonb(now()), format('{"to": "%s", "text": "\u0000"}', now())::json`),
 			raiseSQL, insertSQL + `;` + updateSQL, "",
+		},
+		"audit of differences": {
+			formatHistory(`changes jsonb, entries jsonb`, `jsonb_build_object('updated_at', ARRAY[OLD.updated_at, NEW.updated_at]),
+				jsonb_build_array(jsonb_build_object('field', 'updated_at', 'old', OLD.updated_at, 'new', NEW.updated_at))`), raiseSQL, updateSQL, "",
 		},
 		"no later time":            {periodSQL, raiseSQL, `DELETE FROM plans WHERE id = 7`, ""},
 		"end of an updated row":    {"", endSQL, updateSQL, ""},
@@ -100,6 +125,18 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 			assert.Contains(t, refusal.Message, test.expectedCause)
 		})
 	}
+}
+
+// This is expected to fail: the guard cannot tell a customer's time from the change's own clock reading.
+func TestPeriodBesideAClockReadingIsNotInverted(t *testing.T) {
+	f := startScenario(t, scenario{schema: `CREATE TABLE plans (id int PRIMARY KEY, price int, updated_at timestamptz DEFAULT now()); INSERT INTO plans VALUES (1, 1);
+		CREATE TABLE history (id int PRIMARY KEY, entry jsonb);` + formatRowTrigger("add_version", "AFTER UPDATE OF price ON plans",
+		`IF NEW.price <> OLD.price THEN INSERT INTO history VALUES (NEW.id, jsonb_build_object('at', clock_timestamp(), 'from', OLD.updated_at, 'to', now())); END IF;`)})
+	current := f.stage(f.submit(`UPDATE plans SET price = price + 1`))
+	f.write(`UPDATE plans SET updated_at = now()`)
+	f.requireLanded(current)
+	require.Equal(t, "true", f.queryText(`SELECT (entry ->> 'from')::timestamptz > (entry ->> 'to')::timestamptz FROM history`))
+	t.Skip("expected failure: the period ends before it begins")
 }
 
 func TestClockIsNotReadBeforeTheEndOfAHold(t *testing.T) {

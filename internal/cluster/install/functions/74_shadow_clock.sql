@@ -39,23 +39,51 @@ BEGIN
   SELECT table_oid::regclass FROM tree;
 END $$;
 
--- True if document is a JSON object with two members that are not in copied_keys: staged_at under a key that is not in log_keys,
--- and a later time that has passed and is not staged_at plus whole seconds. See time_order.go.
-CREATE OR REPLACE FUNCTION pgland_shadow.has_inverted_period(document text, staged_at timestamptz, copied_keys text[], log_keys text[]) RETURNS boolean
-LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+-- Returns the time that value has as ISO text, or as the seconds, milliseconds or microseconds since 1970, or else NULL.
+-- The result is staged_at if value equals that at its own precision.
+CREATE OR REPLACE FUNCTION pgland_shadow.parse_time(value text, staged_at timestamptz) RETURNS timestamptz
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  members jsonb;
+  unit_seconds numeric := 1;
+  seconds numeric;
 BEGIN
-  IF strpos(document, to_char(staged_at, ':SS')) = 0 OR NOT starts_with(ltrim(document, E' \t\r\n'), '{') OR NOT pg_input_is_valid(document, 'jsonb') THEN
+  IF value LIKE '____-__-_____:__:%' AND pg_input_is_valid(value, 'timestamptz') THEN
+    seconds := extract(epoch FROM value::timestamptz);
+  ELSIF value ~ '^[1-9][0-9]{9}([0-9]{3}){0,2}([.][0-9]{1,20})?$' THEN
+    unit_seconds := 0.1 ^ (length(split_part(value, '.', 1)) - 10);
+    seconds := value::numeric * unit_seconds;
+  END IF;
+  RETURN CASE WHEN abs(seconds - extract(epoch FROM staged_at)) < greatest(unit_seconds * 0.1 ^ least(coalesce(length(substring(value FROM '[.]([0-9]+)')), 0), 6), 0.000001)
+    THEN staged_at ELSE to_timestamp(seconds) END;
+END $$;
+
+-- True if an object or an array in document has two members that are not in or below copied_keys: staged_at under a key that is not in log_keys,
+-- and a later time that has passed. With allows_deadlines, that must not be staged_at plus whole seconds. See time_order.go.
+CREATE OR REPLACE FUNCTION pgland_shadow.has_inverted_period(document text, staged_at timestamptz, copied_keys text[], log_keys text[], allows_deadlines boolean)
+RETURNS boolean LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  pending jsonb[];
+  container jsonb;
+BEGIN
+  -- Most documents lack the staged time, as text and as a truncated or rounded number.
+  IF strpos(document, to_char(staged_at, ':SS')) + strpos(document, left(extract(epoch FROM staged_at)::text, 10)) + strpos(document, round(extract(epoch FROM staged_at))::text) = 0
+    OR NOT pg_input_is_valid(document, 'jsonb')
+  THEN
     RETURN false;
   END IF;
-  members := document::jsonb - copied_keys;
-  IF members = '{}' THEN
-    RETURN false;
-  END IF;
-  RETURN (
-    SELECT bool_or(stored_at = staged_at AND lower(replace(key, '_', '')) <> ALL (log_keys))
-      AND bool_or(CASE WHEN stored_at > staged_at AND stored_at <= clock_timestamp() THEN extract(epoch FROM stored_at - staged_at) % 1 <> 0 END)
-    FROM (SELECT key, CASE WHEN value LIKE '____-__-_____:__:%' AND pg_input_is_valid(value, 'timestamptz') THEN value::timestamptz END
-          FROM jsonb_each_text(members) OFFSET 0) times (key, stored_at));
+  pending := ARRAY[document::jsonb];
+  WHILE pending <> '{}' LOOP
+    container := CASE jsonb_typeof(pending[1]) WHEN 'object' THEN pending[1] - copied_keys
+      WHEN 'array' THEN (SELECT jsonb_object_agg(position, value) FROM jsonb_array_elements(pending[1]) WITH ORDINALITY elements (value, position)) END;
+    pending := pending[2:];
+    CONTINUE WHEN (container <> '{}') IS NOT TRUE;
+    pending := pending || ARRAY(SELECT value FROM jsonb_each(container) WHERE jsonb_typeof(value) IN ('object', 'array'));
+    IF (SELECT bool_or(stored_at = staged_at AND lower(replace(key, '_', '')) <> ALL (log_keys))
+          AND bool_or(CASE WHEN stored_at > staged_at AND stored_at <= clock_timestamp() THEN NOT allows_deadlines OR extract(epoch FROM stored_at - staged_at) % 1 <> 0 END)
+        FROM (SELECT key, CASE WHEN value LIKE '__________%' THEN pgland_shadow.parse_time(value, staged_at) END FROM jsonb_each_text(container) OFFSET 0) times (key, stored_at))
+    THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
 END $$;

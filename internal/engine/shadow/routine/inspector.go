@@ -37,6 +37,8 @@ var (
 type Traits struct {
 	// UsesTime is true for now() and its equivalents.
 	UsesTime bool
+	// AddsToTime is true if that time is an operand of a sum, as in a deadline.
+	AddsToTime bool
 	// GeneratesValues is true for random values, sequences and clock readings.
 	GeneratesValues bool
 	// ReadsClock is true for those that contain the time of the call.
@@ -67,6 +69,7 @@ func (t *Traits) describe() string {
 // Add makes t include other.
 func (t *Traits) Add(other Traits) {
 	t.UsesTime = t.UsesTime || other.UsesTime
+	t.AddsToTime = t.AddsToTime || other.AddsToTime
 	t.GeneratesValues = t.GeneratesValues || other.GeneratesValues
 	t.ReadsClock = t.ReadsClock || other.ReadsClock
 	t.UsesSequences = t.UsesSequences || other.UsesSequences

@@ -39,6 +39,8 @@ func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
 	case *pg.FuncCall:
 		return w.inspectCall(ctx, node)
 	case *pg.A_Expr:
+		_, operator := syntax.SplitName(node.Name)
+		w.found.Add(Traits{AddsToTime: operator == "+" && syntax.Contains(node, isTransactionTime)})
 		return w.inspectOperator(ctx, node.Name)
 	case *pg.SubLink:
 		return w.inspectOperator(ctx, node.OperName)
@@ -64,6 +66,13 @@ func (w *treeWalker) inspectNode(ctx context.Context, node any) error {
 		return w.inspectFields(ctx, node.Indirection, 0)
 	}
 	return nil
+}
+
+func isTransactionTime(node any) bool {
+	call, _ := node.(*pg.FuncCall)
+	_, name := syntax.SplitName(call.GetFuncname())
+	keyword, isKeyword := node.(*pg.SQLValueFunction)
+	return slices.Contains(clockFunctions, name) || (isKeyword && keyword.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N)
 }
 
 func (w *treeWalker) inspectOperator(ctx context.Context, qualifiedName []*pg.Node) error {
