@@ -18,6 +18,8 @@ Found by an independent model tester, after [the previous fix](searches-needed-a
 Each assumption let an insert pass by default. An insert now passes only if the rehearsal made it with the same values, or a list or the change feed shows that nothing which could prevent it is gone.
 While writing the tests I found one more: a column counted as a generated key if any of its values equalled one, so a bulk insert's `user_id` was ignored beside a `serial`. Its least value must now be such a key.
 
+My first version counted all scans of a function in `FROM` as joined, which refused `SELECT * FROM add_posting(1)` after any update of a balance that it read. It also took 7 s of CPU time to analyze 4,500 statements.
+
 **Rejected.**
 
 | Design | Why not |

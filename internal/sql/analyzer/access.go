@@ -51,7 +51,7 @@ type access struct {
 	hasReturning bool
 	// decidesNoInsert is true if the absence of a row cannot cause an insert.
 	decidesNoInsert bool
-	// isSource is true if an insert takes its rows from this scan, and fewer rows there give no further insert.
+	// isSource is true if an insert takes its rows or a column from this scan, so that it needs a row there.
 	isSource bool
 	// joinedAccesses has lists of the accesses that decide with this one whether a query finds a row.
 	joinedAccesses [][]*access

@@ -69,7 +69,7 @@ func (a *analyzer) analyzeSubLink(link *pg.SubLink, env environment) (*relation,
 	accessCount := len(a.accesses)
 	output, inner := a.analyzeSelectLevel(link.Subselect.GetSelectStmt(), env)
 	a.subLinkOutputs[link] = output
-	markJoinedAccesses(a.accesses[accessCount:], a.accesses[accessCount:])
+	markJoinedAccesses(a.accesses[accessCount:], a.accesses[accessCount:], env)
 	if link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK && link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK {
 		a.markComparedOutputs(accessCount)
 	}

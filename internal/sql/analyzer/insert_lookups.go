@@ -3,7 +3,9 @@ package analyzer
 // This file tells the overwrite rule how a file searches the tables into which it inserts.
 
 import (
+	"math"
 	"slices"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -25,20 +27,22 @@ func (a *analyzer) markComparedOutputs(firstIndex int) {
 	}
 }
 
-// markJoinedAccesses adds joined to the joinedAccesses of each of accesses.
-func markJoinedAccesses(accesses, joined []*access) {
-	for index := 0; len(joined) > 1 && index < len(accesses); index++ {
-		accesses[index].joinedAccesses = append(accesses[index].joinedAccesses, joined)
+// markJoinedAccesses adds joined to the joinedAccesses of each of accesses, unless that is in a function which the query at env calls.
+func markJoinedAccesses(accesses, joined []*access, env environment) {
+	for _, current := range accesses {
+		if len(joined) > 1 && current.isNested == env.isNested && current.location.Body == env.location.Body {
+			current.joinedAccesses = append(current.joinedAccesses, joined)
+		}
 	}
 }
 
 // markJoinedItems takes a FROM clause, its accesses, and those together with the accesses of the WHERE clause.
 // The preserved side of an outer join does not decide whether the other side has a row.
-func markJoinedItems(items []*pg.Node, fromAccesses, joined []*access) {
+func markJoinedItems(items []*pg.Node, fromAccesses, joined []*access, env environment) {
 	names := listOwnTables(&pg.SelectStmt{FromClause: items})
 	isPreserved := func(current *access) bool { return slices.Contains(names, current.location.Name) }
-	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), isPreserved), slices.DeleteFunc(slices.Clone(joined), isPreserved))
-	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), func(current *access) bool { return !isPreserved(current) }), joined)
+	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), isPreserved), slices.DeleteFunc(slices.Clone(joined), isPreserved), env)
+	markJoinedAccesses(slices.DeleteFunc(slices.Clone(fromAccesses), func(current *access) bool { return !isPreserved(current) }), joined, env)
 }
 
 // markReadOnlyQuery sets decidesNoInsert in the accesses of a top-level query, from firstIndex on, if no later statement can use its result.
@@ -68,12 +72,12 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table, hierarchyOIDs []u
 		hasWriteInTrigger = hasWriteInTrigger || insert.target.site.runsInTrigger
 	}
 	// A delete after an insert can take it back, and so can a caught error.
-	var deleteIndexes []int
+	firstIndex := slices.Min(append(slices.Clip(insertIndexes), math.MaxInt))
+	lastIndex := slices.Max(append(slices.Clip(insertIndexes), -1))
 	for _, deletion := range a.writeSets[root.OID].deletes {
-		isLater := deletion.target.site.isDeferred || slices.ContainsFunc(insertIndexes, func(index int) bool { return index <= deletion.target.site.getLastOrder() })
-		if isLater && !deletion.isMove {
-			deleteIndexes = sliceset.Add(deleteIndexes, listChangeIndexes(deletion.target.site)...)
-			hasWriteInTrigger = hasWriteInTrigger || deletion.target.site.runsInTrigger
+		if site := deletion.target.site; !deletion.isMove && (site.isDeferred || site.getLastOrder() >= firstIndex) {
+			lastIndex = slices.Max(append(listChangeIndexes(site), lastIndex))
+			hasWriteInTrigger = hasWriteInTrigger || site.runsInTrigger
 		}
 	}
 	scansTriggerWrite := a.scansTriggerWrite(root)
@@ -86,8 +90,7 @@ func (a *analyzer) listScansBeforeInserts(root *catalog.Table, hierarchyOIDs []u
 		// Only RETURNING or a trigger can show a later statement whether a top-level UPDATE or DELETE found a row.
 		isTopLevelTarget := current.isPlainTarget && !current.isUnwritten && !current.isNested && !current.hasReturning && !scansTriggerWrite
 		precedesInsert := func(scanIndex int) bool {
-			isLater := func(index int) bool { return index >= scanIndex }
-			return slices.Contains(insertIndexes, scanIndex) || !isTopLevelTarget && slices.ContainsFunc(slices.Concat(insertIndexes, deleteIndexes), isLater)
+			return !isTopLevelTarget && scanIndex <= lastIndex || slices.Contains(insertIndexes, scanIndex)
 		}
 		if slices.ContainsFunc(listChangeIndexes(current.site), precedesInsert) {
 			scans = append(scans, current)
@@ -113,6 +116,7 @@ func (a *analyzer) scansTriggerWrite(root *catalog.Table) bool {
 func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.InsertAnalysis) overwrite.InsertAnalysis {
 	hierarchyOIDs := overwrite.ListHierarchyOIDs(a.catalog, root)
 	scans := a.listScansBeforeInserts(root, hierarchyOIDs)
+	indexReadColumns := sync.OnceValue(a.indexReadColumns)
 	for _, scan := range scans {
 		if scan.isArbiter || scan.decidesNoInsert || a.isSourceOfLoop(scan, a.writeSets[root.OID].inserts) {
 			continue
@@ -125,7 +129,7 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 		}
 		search := addSearch(&inserts, scan, columns)
 		search.SpansInheritance = search.SpansInheritance || spansInheritance
-		a.addDecidingReads(search, scan, root)
+		a.addDecidingReads(search, scan, root, indexReadColumns())
 	}
 	if a.readsClearedReference(root) {
 		findSearch(&inserts, nil).Rows = filter.All()
@@ -151,14 +155,23 @@ func (a *analyzer) readsClearedReference(root *catalog.Table) bool {
 	})
 }
 
-// addDecidingReads adds to search what decides, apart from its own columns, which rows scan finds before an insert into root.
-func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root *catalog.Table) {
-	// An earlier update can compute a searched column from any other.
-	isUpdated := slices.ContainsFunc(scan.listUsedColumns(), func(name string) bool { return len(a.getWriteSet(scan.table).updatesByColumn[name]) > 0 })
+// indexReadColumns returns the columns that the change and its triggers read, by root OID.
+func (a *analyzer) indexReadColumns() map[uint32][]string {
+	columns := map[uint32][]string{}
 	for _, current := range a.accesses {
-		if isUpdated && current.table.RootOID == scan.table.RootOID && (current.site.runsInStatement || current.site.runsInTrigger) {
-			search.UsedColumns = sliceset.Add(search.UsedColumns, current.listUsedColumns()...)
+		if current.site.runsInStatement || current.site.runsInTrigger {
+			columns[current.table.RootOID] = sliceset.Add(columns[current.table.RootOID], current.listUsedColumns()...)
 		}
+	}
+	return columns
+}
+
+// addDecidingReads adds to search what decides, apart from its own columns, which rows scan finds before an insert into root.
+// readColumns has, by root OID, the columns that the change reads.
+func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root *catalog.Table, readColumns map[uint32][]string) {
+	// An earlier update can compute a searched column from any other.
+	if slices.ContainsFunc(scan.listUsedColumns(), func(name string) bool { return len(a.getWriteSet(scan.table).updatesByColumn[name]) > 0 }) {
+		search.UsedColumns = sliceset.Add(search.UsedColumns, readColumns[scan.table.RootOID]...)
 	}
 	if scan.table.RootOID != root.OID {
 		search.AddOtherTable(footprint.DescribeTable(a.catalog, scan.table.RootOID), search.UsedColumns)

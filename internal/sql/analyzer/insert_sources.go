@@ -30,8 +30,11 @@ func (a *analyzer) markInsertSource(insert *pg.InsertStmt, output *relation, acc
 		current.isSource = current.isSource || slices.Contains(names, current.location.Name)
 		current.decidesNoInsert = current.decidesNoInsert || current.table.RootOID == target.RootOID && slices.Contains(names, current.location.Name)
 	}
-	// HAVING can select a group that has lost a row. The insert then has the values of that row.
 	for _, value := range output.columns {
+		if value.access != nil && slices.Contains(listOwnTables(query), value.access.location.Name) {
+			value.access.isSource = true
+		}
+		// HAVING can select a group that has lost a row. The insert then has the values of that row.
 		if len(query.GetGroupClause()) > 0 && value.access != nil && !value.isStored && slices.Contains(listOwnTables(query), value.access.location.Name) {
 			value.addNullEquality(a.identifyColumn(value))
 		}

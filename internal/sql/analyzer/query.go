@@ -56,7 +56,7 @@ func (a *analyzer) analyzeSelectLevel(query *pg.SelectStmt, outer environment) (
 		a.recordWaitPolicies(query, env)
 		sole := getSoleRelation(env.scope, query.FromClause)
 		a.applyCondition(query.WhereClause, env.scope.listColumns(), env)
-		markJoinedItems(query.FromClause, fromAccesses, a.accesses[accessCount:])
+		markJoinedItems(query.FromClause, fromAccesses, a.accesses[accessCount:], env)
 		for _, current := range fromAccesses {
 			current.hasLockingClause = current.hasLockingClause || len(query.LockingClause) > 0
 			current.mayLockRows = current.mayLockRows || isCoveredByLockingClause(current, query, env.scope)
