@@ -40,14 +40,21 @@ const (
 // stagingTriggerCondition selects the rows of pg_trigger that pgland_shadow.attach_job has moved to a table.
 const stagingTriggerCondition = `tgname ~ '^pgland_shadow_[0-9]+(_guard)?$' AND tgparentid IN (0, pg_trigger.oid)`
 
-const listStagedTablesSQL = `SELECT DISTINCT c.oid, format('%I.%I', nspname, relname) FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
-	JOIN pg_namespace n ON n.oid = relnamespace WHERE ` + stagingTriggerCondition + ` AND nspname !~ '` + ownSchemaPattern + `'`
+// guardCondition selects the guards among the rows of pg_statistic_ext.
+const guardCondition = `stxnamespace = to_regnamespace('pgland_shadow')`
+
+const listStagedTablesSQL = `SELECT c.oid, format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+	WHERE c.oid IN (SELECT tgrelid FROM pg_trigger WHERE ` + stagingTriggerCondition + ` UNION SELECT stxrelid FROM pg_statistic_ext WHERE ` + guardCondition + `)
+	  AND nspname !~ '` + ownSchemaPattern + `'`
 
 // formatStagingTriggerDrop locks table before any object of a job, which is the order of customers' writes.
+// It also drops the guards, because that lock excludes the planners that call them.
 func formatStagingTriggerDrop(table string) string {
 	return `LOCK TABLE ONLY ` + table + `; SELECT set_config('pgland.staged_table', ` + buildRegclassLiteral(table) + `::oid::text, true);
 		DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), '; '), '')
-		  FROM pg_trigger WHERE tgrelid = current_setting('pgland.staged_table')::oid AND ` + stagingTriggerCondition + `); END $$`
+		  FROM pg_trigger WHERE tgrelid = current_setting('pgland.staged_table')::oid AND ` + stagingTriggerCondition + `);
+		  EXECUTE (SELECT coalesce(string_agg(format('DROP STATISTICS pgland_shadow.%I', stxname), '; '), '')
+		  FROM pg_statistic_ext WHERE stxrelid = current_setting('pgland.staged_table')::oid AND ` + guardCondition + `); END $$`
 }
 
 // IsBarrierPassed reports whether every snapshot sees the rows of a shadow job's barrier
