@@ -94,11 +94,14 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, e
 		return &model.Refusal{
 			Reason: model.ReasonUnsupported, Line: p.File.InnerCommitLine,
 			Message: "COMMIT would " + fmt.Sprintf(format, arguments...) + ", but the whole proposal is one transaction",
-			Hint:    "Submit each transaction as a proposal, or delete the COMMIT if the change is right in one transaction.",
+			Hint:    "Submit each transaction as a proposal, or put the whole change between one BEGIN and COMMIT if it is right in one transaction.",
 		}
 	}
 	if triggerName != nil {
 		return refuse("fire the deferred trigger %s", *triggerName)
+	}
+	if slices.ContainsFunc(executed.Uses, func(group footprint.UseGroup) bool { return group.ReadsTransactionID }) {
+		return refuse("give later writes another transaction ID, and the proposal reads xmin or xmax")
 	}
 	words := make([]proposal.CodeWords, len(codes))
 	for index, current := range codes {

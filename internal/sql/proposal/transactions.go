@@ -14,6 +14,8 @@ type transactionTracker struct {
 	// beginLine is that of the BEGIN that has no COMMIT yet, and commitLine that of the last COMMIT. Either can be 0.
 	beginLine  int
 	commitLine int
+	// autocommitLine is that of the last write outside a transaction block, which psql commits at once. It can be 0.
+	autocommitLine int
 	// isEmpty is true if an ignored statement began the transaction, and only such statements have followed.
 	isEmpty bool
 	// autocommitChanges is in the order of the file.
@@ -49,6 +51,7 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 	switch control := statement.node.GetTransactionStmt(); control.GetKind() {
 	case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START:
 		p.transactions.beginLine, p.transactions.isEmpty = line, false
+		p.transactions.commitLine = max(p.transactions.commitLine, p.transactions.autocommitLine)
 	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
 		p.transactions.beginLine = 0
 		if control.Chain {
@@ -62,6 +65,9 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 		p.transactions.beginLine, p.transactions.isEmpty = line, true
 	}
 	p.transactions.isEmpty = p.transactions.isEmpty && !isExecuted
+	if isExecuted && p.transactions.beginLine == 0 && p.mayWritePermanentTable(statement.node) {
+		p.transactions.autocommitLine = line
+	}
 	switch {
 	case !isExecuted:
 	case hasCommitInBody(statement.node):
@@ -69,6 +75,20 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 	case p.transactions.commitLine > 0:
 		p.file.InnerCommitLine = max(p.file.InnerCommitLine, p.transactions.commitLine)
 	}
+}
+
+// mayWritePermanentTable reports whether statement has procedural code, or a write whose target is not temporary.
+func (p *fileParser) mayWritePermanentTable(statement *pg.Node) bool {
+	return syntax.Contains(statement, func(node any) bool {
+		switch node.(type) {
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CopyStmt:
+			write, hasTarget := node.(interface{ GetRelation() *pg.RangeVar })
+			return hasTarget && write.GetRelation() != nil && !p.validator.isTemporaryRelation(write.GetRelation())
+		case *pg.DoStmt, *pg.CallStmt:
+			return true
+		}
+		return false
+	})
 }
 
 func hasCommitInBody(statement *pg.Node) bool {

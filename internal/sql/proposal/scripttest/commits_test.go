@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pgland/pgland/model"
 )
 
 func TestInnerCommitIsIgnoredOnlyIfItEndsNothing(t *testing.T) {
@@ -13,6 +15,10 @@ func TestInnerCommitIsIgnoredOnlyIfItEndsNothing(t *testing.T) {
 		CREATE FUNCTION public.add_to_batch(int) RETURNS void LANGUAGE plpgsql AS
 		  'BEGIN CREATE TEMP TABLE IF NOT EXISTS batch (id int) ON COMMIT DROP; INSERT INTO batch VALUES ($1); END';
 		CREATE FUNCTION public.set_actor() RETURNS text LANGUAGE sql RETURN set_config('app.actor', 'a', true);
+		CREATE TABLE public.versions (id int PRIMARY KEY);
+		CREATE FUNCTION public.skip_own_version() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN RETURN CASE WHEN OLD.xmin <> pg_current_xact_id()::xid THEN NEW END; END';
+		CREATE TRIGGER skip_own_version BEFORE UPDATE ON public.versions FOR EACH ROW EXECUTE FUNCTION public.skip_own_version();
 		CREATE TABLE public.settlements (id int PRIMARY KEY);
 		CREATE FUNCTION public.settle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE CONSTRAINT TRIGGER settle AFTER INSERT ON public.settlements INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.settle()`)
@@ -99,4 +105,16 @@ func TestCommitInALoopOverLockedRowsEqualsPsql(t *testing.T) {
 		require.Nil(t, f.land(t, f.rehearse(t, start+loop+end)).Verdict.Refusal, loop)
 	}
 	require.Equal(t, "300", f.runPsql(t, `SELECT sum(run_count) FROM public.jobs`))
+}
+
+// This is expected to fail: in psql, the second transaction has a later now(), and so updates the row.
+func TestCommitThatAdvancesTheClockIsNotIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.prices (id int PRIMARY KEY, updated_at timestamptz)`)
+	rehearsed := f.rehearse(t, `BEGIN; INSERT INTO public.prices VALUES (1, now()); COMMIT;
+		BEGIN; UPDATE public.prices SET id = 2 WHERE updated_at < now(); COMMIT;
+		-- pgland:check updated
+		SELECT id FROM public.prices WHERE id = 1`)
+	require.Equal(t, model.ReasonCheckFailed, rehearsed.Reason)
+	t.Skip("expected failure: both transactions had one now()")
 }

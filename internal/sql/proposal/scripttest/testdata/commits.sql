@@ -58,3 +58,22 @@ CREATE PROCEDURE pg_temp.credit_accounts() LANGUAGE plpgsql AS 'DECLARE changed_
   INSERT INTO tags VALUES (10, changed_count);
 END';
 CALL pg_temp.credit_accounts();
+-- script: a trigger that compares xmin
+-- refused: COMMIT would give later writes another transaction ID
+BEGIN;
+INSERT INTO public.versions VALUES (1);
+COMMIT;
+UPDATE public.versions SET id = 2;
+-- script: a deferred trigger before BEGIN
+-- refused: COMMIT would fire the deferred trigger settle
+INSERT INTO public.settlements VALUES (1);
+BEGIN;
+INSERT INTO public.settlements VALUES (2);
+COMMIT;
+-- script: a temporary table before BEGIN
+CREATE TEMP TABLE input (id int);
+INSERT INTO input VALUES (3);
+BEGIN;
+INSERT INTO public.settlements SELECT id FROM input WHERE id > 3;
+UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM input);
+COMMIT;
