@@ -149,8 +149,11 @@ func (s *Stager) dropJob(ctx context.Context, control *pgx.Conn, jobID int64) er
 		return err
 	}
 	isShrunk, err := s.shrinkTables(ctx, control, jobID)
-	if !isShrunk || s.hasStartingDump(ctx) {
+	if !isShrunk {
 		return err
+	}
+	if s.hasStartingDump(ctx) {
+		return s.startDelayedRewrites(ctx, control, jobID)
 	}
 	_, err = control.Exec(ctx, `SELECT pgland_shadow.drop_job($1)`, jobID)
 	if err == nil {

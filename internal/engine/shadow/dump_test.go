@@ -164,15 +164,16 @@ func TestDumpOfAnotherTableWithInsertsDoesNotDelayTheSwap(t *testing.T) {
 
 func TestTablesOfAJobOutlastADumpThatHasYetToLockThem(t *testing.T) {
 	f := newFixture(t, "")
-	f.declareNoIncrementalReaders()
-	startCleanup, _ := f.landWithoutCleanup(addPoint)
+	startCleanup, laterID := f.landWithoutCleanup(addPoint)
 	dump := beginBareSnapshot(t, f.AppURL+"&application_name=pg_dump")
 	cleanup := pgtest.Connect(t, f.ServiceURL)
 	pgtest.Execute(t, cleanup, `SELECT pgland_shadow.detach_job(1)`)
 	_, err := cleanup.Exec(t.Context(), `SELECT pgland_shadow.drop_job(1)`)
 	require.ErrorContains(t, err, "pg_dump")
+	f.Exec(t, `SET session_replication_role = replica; UPDATE pgland.verdicts SET decided_at = decided_at - interval '1 hour'`)
 	leader := startCleanup()
-	assert.True(t, leader.stager.HasStartingDump(t.Context()))
+	f.waitUntil(`NOT EXISTS (SELECT FROM accounts WHERE xmin::text::bigint < ` + laterID + `)`)
+	assert.Equal(t, "true", f.queryText(`to_regclass('pgland_shadow.barrier_1') IS NOT NULL`))
 	require.NoError(t, dump.Close(t.Context()))
 	leader.waitForCleanup()
 }

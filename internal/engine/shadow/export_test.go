@@ -52,6 +52,3 @@ func (l *Landing) DiscardSessionErrors(ctx context.Context) {
 		_, _ = worker.GetConnection().PgConn().ReceiveMessage(ctx)
 	}
 }
-
-// HasStartingDump is hasStartingDump.
-func (s *Stager) HasStartingDump(ctx context.Context) bool { return s.hasStartingDump(ctx) }

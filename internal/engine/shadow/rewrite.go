@@ -118,7 +118,7 @@ func (s *Stager) startRewrites(ctx context.Context, control *pgx.Conn, jobID int
 	return len(rewrites) > 0, err
 }
 
-// startDelayedRewrites is for a swapped job that old snapshots keep attached. Each rewrite stops at Config.MinFreeGigabytes.
+// startDelayedRewrites is for a swapped job that old snapshots keep attached, or whose tables a dump keeps. Each rewrite stops at Config.MinFreeGigabytes.
 func (s *Stager) startDelayedRewrites(ctx context.Context, control *pgx.Conn, jobID int64) error {
 	var isDelayed bool
 	err := control.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgland_shadow.jobs JOIN pgland.verdicts USING (proposal_id) WHERE id = $1 AND decided_at < now() - $2::interval)`,

@@ -153,6 +153,9 @@ func TestRewriteDoesNotDependOnTheSearchPathOfFunctions(t *testing.T) {
 
 func TestTableWhoseRewriteMustCallAUserFunctionIsDeclined(t *testing.T) {
 	f := startScenario(t, scenario{schema: `CREATE FUNCTION add_up(int, int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + $2';
-		CREATE TABLE items (id int PRIMARY KEY, value int, total int GENERATED ALWAYS AS (add_up(id, value)) STORED); INSERT INTO items VALUES (1, 1);`})
-	f.requireRestrictions(map[string]string{incrementSQL: "would compute column total again"})
+		CREATE TABLE items (id int PRIMARY KEY, value int, total int GENERATED ALWAYS AS (add_up(id, value)) STORED); INSERT INTO items VALUES (1, 1);
+		CREATE DOMAIN amount AS int CHECK (add_up(VALUE, 1) > 0);
+		CREATE TABLE fees (id int PRIMARY KEY, value int, total amount GENERATED ALWAYS AS (id + value) STORED); INSERT INTO fees VALUES (1, 1);`})
+	const restriction = "would compute column total again"
+	f.requireRestrictions(map[string]string{incrementSQL: restriction, `UPDATE fees SET value = value + 1`: restriction})
 }

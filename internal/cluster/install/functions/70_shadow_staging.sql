@@ -88,10 +88,11 @@ BEGIN
     pgland_shadow.find_foreign_slot(),
     pgland_shadow.find_lost_order(target),
     (SELECT 'it has only identity columns, so its rows cannot be rewritten after a swap' WHERE pgland_shadow.choose_assigned_column(target) IS NULL),
-    (SELECT format('its rewrite after a swap would compute column %I again, whose function may depend on the search path', generated.attname)
+    (SELECT format('its rewrite after a swap would compute column %I again, whose function or domain may depend on the search path', generated.attname)
      FROM pg_attribute assigned, pg_attribute generated JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
-     WHERE assigned.attrelid = target AND generated.attrelid = target AND generated.attgenerated = 's' AND EXISTS (
-         SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+     WHERE assigned.attrelid = target AND generated.attrelid = target AND generated.attgenerated = 's' AND (pg_basetype(generated.atttypid) <> generated.atttypid OR EXISTS (
+         SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid
+           AND (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) OR refclassid = 'pg_type'::regclass AND pg_basetype(refobjid) <> refobjid)))
        AND assigned.attname = pgland_shadow.choose_assigned_column(target) AND EXISTS (
          SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, target, assigned.attnum)) LIMIT 1),
     (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
@@ -102,17 +103,20 @@ BEGIN
     (SELECT format('index %s has NULLIF, IS DISTINCT FROM, CASE ... WHEN or a row comparison, and an operator outside pg_catalog', indexrelid::regclass) FROM pg_index
      WHERE indexrelid = ANY (own_indexes) AND concat(indexprs, indpred) ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) ' AND EXISTS (
        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = 'pg_operator'::regclass) LIMIT 1),
-    -- PostgreSQL builds an index under this search path too. A type with an implicit cast then gets the operators of a built-in one.
+    -- PostgreSQL builds an index under this search path too. A name that is not found fails that, unless the function handles
+    -- the error, or a type with an implicit cast gets the operator of a built-in one.
     (WITH RECURSIVE called (oid) AS (
        SELECT refobjid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY (own_indexes) AND refclassid = 'pg_proc'::regclass
        UNION SELECT refobjid FROM called JOIN pg_depend ON classid = 'pg_proc'::regclass AND objid = called.oid AND refclassid = classid)
-     SELECT format('an index calls function %s, which can use type %s and has no SET search_path clause', p.oid::regprocedure, castsource::regtype)
-     FROM called JOIN pg_proc p USING (oid) JOIN pg_language l ON l.oid = prolang, pg_cast JOIN pg_type converted ON converted.oid = castsource
+     SELECT format('an index calls function %s, which has no SET search_path clause, and can give another result under the path of an index build', p.oid::regprocedure)
+     FROM called JOIN pg_proc p USING (oid) JOIN pg_language l ON l.oid = prolang
      WHERE lanname NOT IN ('c', 'internal') AND prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE starts_with(setting, 'search_path='))
        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
-       AND castcontext = 'i' AND castsource >= 16384 AND (strpos(lower(prosrc), converted.typname::text) > 0 OR EXISTS (
-         SELECT FROM unnest(proargtypes::oid[]) type_oid JOIN pg_type t ON t.oid = pg_basetype(type_oid)
-         WHERE castsource IN (t.oid, pg_basetype(t.typelem)) OR t.typtype IN ('c', 'p'))) LIMIT 1),
+       AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '[[:<:]](exception[[:space:]]*(when|--|/[*])|to_reg)' OR EXISTS (
+         SELECT FROM pg_cast JOIN pg_type converted ON converted.oid = castsource
+         WHERE castcontext = 'i' AND castsource >= 16384 AND (strpos(lower(prosrc), converted.typname::text) > 0 OR EXISTS (
+           SELECT FROM unnest(proargtypes::oid[]) type_oid JOIN pg_type t ON t.oid = pg_basetype(type_oid)
+           WHERE castsource IN (t.oid, pg_basetype(t.typelem)) OR t.typtype IN ('c', 'p'))))) LIMIT 1),
     -- Parsing the next two kinds of definition could run user-defined code as this function's caller.
     (SELECT format('the partition key of %s has an expression or a user-defined type', partrelid::regclass)
      FROM pg_partitioned_table CROSS JOIN unnest(partattrs) number LEFT JOIN pg_attribute ON attrelid = partrelid AND attnum = number
