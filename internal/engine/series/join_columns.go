@@ -17,12 +17,18 @@ import (
 // of f. It returns nil if they include a unique key, because the other item then only looks up a value.
 func (f *fromClause) findJoinColumns(alias string, nodes []*pg.Node) (names []string) {
 	table := f.tables[alias]
+	isItem := func(node any) bool {
+		reference, isReference := node.(*pg.RangeVar)
+		return isReference && getAlias(reference) == alias
+	}
 	syntax.Walk(nodes, func(node any) bool {
 		switch node := node.(type) {
 		case *pg.SelectStmt:
 			return false
 		case *pg.JoinExpr:
-			names = append(names, f.listSharedColumns(alias, node)...)
+			if syntax.Contains([]*pg.Node{node.Larg, node.Rarg}, isItem) {
+				names = append(names, f.listSharedColumns(alias, node)...)
+			}
 		case *pg.A_Expr:
 			if isEquality(node.Name) {
 				leftNames, isLeftForeign := f.listOwnColumns(alias, node.Lexpr)

@@ -26,6 +26,7 @@ func TestSeriesFollowsEachJoinedTableWhoseRowsItUses(t *testing.T) {
 	for _, test := range []struct{ source, harmlessSQL, moveSQL string }{
 		{ordersSQL + `JOIN items t ON t.order_id = o.order_id`, itemTrafficSQL, moveItemSQL},
 		{ordersSQL + `LEFT JOIN items t USING (order_id)`, itemTrafficSQL, moveItemSQL},
+		{refundSQL + `JOIN cards c USING (id) JOIN items t ON t.order_id = c.account_id`, itemTrafficSQL, moveItemSQL},
 		{`DELETE FROM items t USING accounts a, orders o WHERE o.account_id = a.id AND t.order_id = o.order_id`, itemTrafficSQL, `UPDATE items SET order_id = 1 WHERE id = 8`},
 		{refundSQL + `JOIN events t ON t.account_id = a.id`, eventSQL, moveEventSQL},
 		{refundSQL + `JOIN events t ON t.account_id = a.code`, eventSQL, moveEventSQL},

@@ -111,3 +111,30 @@ func TestSeriesWithoutItsWALContinuesOnlyIfNoRemainingRowWasWritten(t *testing.T
 	require.NoError(t, f.replaceLeader(`UPDATE items SET note = 'n' WHERE id = 1`))
 	require.ErrorContains(t, f.replaceLeader(exchangeItemsSQL), "the primary has removed the segment")
 }
+
+// Each write follows a checkpoint, so its record has a compressed image of the page.
+func TestMissedCommitsAreReadAcrossACrashWithCompressedWAL(t *testing.T) {
+	t.Parallel()
+	cluster := pgtest.NewCluster(t, 0, postgres.Settings{"wal_compression": "pglz"})
+	database := installtest.InstallIntoCluster(t, cluster, formatKeyFunction("int")+itemsSchemaSQL+resetItemsSQL+`; ALTER TABLE items REPLICA IDENTITY FULL; CREATE INDEX ON items (note)`)
+	f := connectGuardFixture(t, database)
+	f.startSeries(creditItemsSource)
+	require.NoError(t, f.landPart(3))
+	for _, sql := range []string{`UPDATE items SET note = 'n'`, exchangeItemsSQL} {
+		f.stopFeed()
+		f.Exec(t, `CHECKPOINT`)
+		f.commit(sql)
+		cluster.Primary.Kill(t)
+		cluster.Primary.Start(t)
+		earlier := f
+		f = connectGuardFixture(t, database)
+		f.seriesID = earlier.seriesID
+		f.source = earlier.source
+		f.parts = earlier.parts
+		if err := f.replaceLeader(); sql == exchangeItemsSQL {
+			require.ErrorContains(t, err, "changed a key")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
