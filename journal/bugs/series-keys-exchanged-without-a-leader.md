@@ -8,13 +8,13 @@
 A committed transaction that the snapshot lacks stops the series if it has such a record, truncates the table, or inserts several keys that it has deleted. Without one, keys that were added or removed are ordinary rows, as they are in the feed. A transaction that is too large for the feed counts as an interruption.
 If the WAL is gone, the series continues only if no remaining row has an `xmin` after the snapshot.
 
-**Failed attempts.** The first rule stopped at any transaction with two deletes and two inserts, and so at one that replaced landed rows by new ones. It now compares the keys. These were not built:
+**Failed attempts.** The first rule stopped at any transaction with two deletes and two inserts, and so at one that replaced landed rows by new ones. It now compares the keys. Each stored position first repeated the layout of every partition, as an independent model tester found, and now omits unchanged ones. These were not built:
 
 - Logical decoding from the slot. A failover loses the slot unless it is synchronized.
 - A trigger. It would run in customers' transactions, block `ALTER COLUMN ... TYPE` of the key or fail after it, and miss new partitions and transactions that are already open.
 - The lock bit `KEYS_UPDATED` for tables with `REPLICA IDENTITY FULL`. An earlier `FOR UPDATE` also sets it, so the two tuples' keys are compared instead.
 
-**Cost.** One small record every 5 s, and after an interruption the transfer of the WAL since about 15 to 30 s before it, on one more WAL sender. Neither was timed. A harmless update of a key, within the landed range, now stops the series if it happens during an interruption or in the 5 s before it. So does a missing segment under traffic.
+**Cost.** One small record every 5 s, and after an interruption the transfer of the WAL since about 15 to 30 s before it, on one more WAL sender. Neither was timed. A harmless update of a key, within the landed range, now stops the series if it happens during an interruption or in the 5 s before it. So does a missing segment under traffic: an independent model tester showed that a `CHECKPOINT` after a promotion removes it if `wal_keep_size` is 0. Continuing without the evidence would restore the wrong result, so that setting is now required, and `doctor` reports it.
 
 **Still open.** A delete, and an insert under another key in a later transaction, write the same WAL as an unrelated delete and a new row. No evidence can separate them.
 

@@ -37,6 +37,8 @@ var settingRules = []struct {
 		"A power loss can corrupt pages unless the file system writes them atomically. Run ALTER SYSTEM SET full_page_writes = on, then reload."},
 	{"max_slot_wal_keep_size", func(value string) bool { return value != "-1" }, LevelWarning,
 		"pgland limits its own slot, but any other slot can fill the disk. Run ALTER SYSTEM SET max_slot_wal_keep_size = '16GB', then reload."},
+	{"wal_keep_size", func(value string) bool { return value != "0" }, LevelWarning,
+		"A series can stop at a failover, because it then reads the WAL of that time. On every node run ALTER SYSTEM SET wal_keep_size = '1GB', then reload."},
 	{"track_counts", isEqualTo("on"), LevelError,
 		"Autovacuum cannot clean pgland's tables. Run ALTER SYSTEM SET track_counts = on, then reload."},
 	{"autovacuum", isEqualTo("on"), LevelWarning,

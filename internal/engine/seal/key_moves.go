@@ -52,6 +52,8 @@ type MoveSource struct {
 	Identity []string
 	// LacksOldKey is true if Identity does not include Columns. The source then has no [KeyMove], and each insert and update is a [RowChange].
 	LacksOldKey bool
+	// ReadsNullAsEmpty makes a NULL in Columns count as an empty text.
+	ReadsNullAsEmpty bool
 	// StableIndexes has the positions in Identity of the columns that no partition key has. It is nil unless the table is partitioned.
 	StableIndexes []int
 }
@@ -313,6 +315,8 @@ func (w *tableWatch) addRowWithKey(commit transaction, change *changefeed.Change
 		return
 	}
 	row.Key = w.readKey(change.Relation, change.New, nil)
+	// One of several join columns can be an unchanged TOAST value while another changes.
+	w.lacksRowChange = w.lacksRowChange || row.Key == nil && w.source.ReadsNullAsEmpty
 	w.rowChanges = append(w.rowChanges, row)
 }
 
@@ -420,6 +424,14 @@ func (w *tableWatch) addReplacedKeys() {
 }
 
 func (w *tableWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tuple, oldKey []string) []string {
+	if w.source.ReadsNullAsEmpty {
+		tuple = slices.Clone(tuple)
+		for index, value := range tuple {
+			if value.Kind == changefeed.ValueNull {
+				tuple[index] = changefeed.Value{Kind: changefeed.ValueText}
+			}
+		}
+	}
 	return readColumns(relation, w.source.Columns, tuple, oldKey)
 }
 

@@ -13,35 +13,46 @@ import (
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
-// findJoinColumns returns the sorted columns of the item alias that an equality compares with those of another item. nodes has the items and the conditions
-// of f. It returns nil if they include a unique key, because the other item then only looks up a value.
-func (f *fromClause) findJoinColumns(alias string, nodes []*pg.Node) (names []string) {
+// findJoinColumns returns the sorted columns of the item alias that are in a condition with a column of another item. items has the items of f.
+// It returns nil if another item only looks up a value: the columns are exactly one unique key in equalities, or one equals columns of items with the series' key.
+func (f *fromClause) findJoinColumns(alias string, items []*pg.Node) (names []string) {
 	table := f.tables[alias]
 	isItem := func(node any) bool {
 		reference, isReference := node.(*pg.RangeVar)
 		return isReference && getAlias(reference) == alias
 	}
-	syntax.Walk(nodes, func(node any) bool {
-		switch node := node.(type) {
-		case *pg.SelectStmt:
-			return false
-		case *pg.JoinExpr:
-			if syntax.Contains([]*pg.Node{node.Larg, node.Rarg}, isItem) {
-				names = append(names, f.listSharedColumns(alias, node)...)
+	conditions := slices.Clone(f.conditions)
+	syntax.Walk(items, func(node any) bool {
+		if join, isJoin := node.(*pg.JoinExpr); isJoin && syntax.Contains([]*pg.Node{join.Larg, join.Rarg}, isItem) {
+			names = append(names, f.listSharedColumns(alias, join)...)
+			conditions = append(conditions, syntax.ListConjuncts(join.Quals)...)
+		}
+		_, isQuery := node.(*pg.SelectStmt)
+		return !isQuery
+	})
+	hasOnlyEqualities := true
+	var lookupNames []string
+	for _, condition := range conditions {
+		if ownNames, hasForeignColumn := f.listOwnColumns(alias, condition); hasForeignColumn && len(ownNames) > 0 {
+			names = append(names, ownNames...)
+			comparison := condition.GetAExpr()
+			if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isEquality(comparison.Name) {
+				hasOnlyEqualities = false
+				continue
 			}
-		case *pg.A_Expr:
-			if isEquality(node.Name) {
-				leftNames, isLeftForeign := f.listOwnColumns(alias, node.Lexpr)
-				rightNames, isRightForeign := f.listOwnColumns(alias, node.Rexpr)
-				if isLeftForeign || isRightForeign {
-					names = slices.Concat(names, leftNames, rightNames)
+			pair := []column{f.resolveColumn(comparison.Lexpr), f.resolveColumn(comparison.Rexpr)}
+			for side, own := range pair {
+				if own.alias == alias && f.findKeyColumns(pair[1-side].alias) != nil {
+					lookupNames = append(lookupNames, own.name)
 				}
 			}
 		}
-		return true
-	})
+	}
 	names = slices.DeleteFunc(names, func(name string) bool { return table.FindColumn(name) < 0 })
-	if len(names) == 0 || slices.ContainsFunc(table.UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(names, key) }) {
+	isLookupKey := func(key []string) bool {
+		return sliceset.ContainsAll(lookupNames, key) || hasOnlyEqualities && sliceset.ContainsAll(names, key) && sliceset.ContainsAll(key, names)
+	}
+	if len(names) == 0 || slices.ContainsFunc(table.UniqueKeys, isLookupKey) {
 		return nil
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))

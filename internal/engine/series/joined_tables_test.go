@@ -27,11 +27,16 @@ func TestSeriesFollowsEachJoinedTableWhoseRowsItUses(t *testing.T) {
 		{ordersSQL + `JOIN items t ON t.order_id = o.order_id`, itemTrafficSQL, moveItemSQL},
 		{ordersSQL + `LEFT JOIN items t USING (order_id)`, itemTrafficSQL, moveItemSQL},
 		{refundSQL + `JOIN cards c USING (id) JOIN items t ON t.order_id = c.account_id`, itemTrafficSQL, moveItemSQL},
+		{ordersSQL + `JOIN items i ON i.order_id = o.order_id JOIN events t ON t.id = i.id`, itemTrafficSQL, moveItemSQL},
+		{refundSQL + `JOIN items t ON t.order_id BETWEEN a.id AND a.code`, itemTrafficSQL, moveItemSQL},
+		{refundSQL + `JOIN items t ON t.id = a.id; ` + refundSQL + `JOIN items t ON t.order_id = a.id`, itemTrafficSQL, moveItemSQL},
+		{refundSQL + `JOIN items t ON t.order_id = a.id OR t.note = a.id::text`, `UPDATE items SET id = id`, moveItemSQL},
 		{`DELETE FROM items t USING accounts a, orders o WHERE o.account_id = a.id AND t.order_id = o.order_id`, itemTrafficSQL, `UPDATE items SET order_id = 1 WHERE id = 8`},
 		{refundSQL + `JOIN events t ON t.account_id = a.id`, eventSQL, moveEventSQL},
 		{refundSQL + `JOIN events t ON t.account_id = a.code`, eventSQL, moveEventSQL},
 		{refundSQL + `JOIN cards t ON t.account_id = a.id`, `UPDATE cards SET note = 'n'; INSERT INTO cards VALUES (20, 8)`, `UPDATE cards SET account_id = 8 WHERE id = 1`},
 		{refundSQL + `JOIN items t ON t.id = a.code`, moveItemSQL, ""},
+		{`UPDATE orders o SET note = t.order_id FROM accounts a, items t WHERE o.account_id = a.id AND t.id = a.code AND o.note IS DISTINCT FROM t.order_id::text`, moveItemSQL, ""},
 	} {
 		for _, hasLeader := range []bool{true, false} {
 			landAfter := func(sql string) error {

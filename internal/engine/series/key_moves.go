@@ -122,6 +122,7 @@ func (g *MoveGuard) setSources(division *Division, definitions []listDefinition)
 		}
 		switch {
 		case definition.IsIndirect:
+			source.ReadsNullAsEmpty = true
 		case isOrdered && !hasRandomKey:
 			source.CanReplaceKey = g.isUpToEnd
 		default:

@@ -258,7 +258,7 @@ type rowChunk struct {
 	Upper []string
 	// Identities has the joined columns of Identity of each row. For listVersions, the digest follows them.
 	Identities []string
-	// Keys is nil, except for listParents. That omits the rows whose key has a NULL.
+	// Keys is nil, except for listParents. Without IsIndirect, that omits the rows whose key has a NULL.
 	Keys []string
 }
 
@@ -271,6 +271,9 @@ func (l listDefinition) formatScan(bounds KeyRange) string {
 	switch l.Kind {
 	case listParents:
 		outputs += ", " + key.formatColumns(textFormat)
+		if l.IsIndirect { // The text of NULL is empty.
+			key.Columns = l.Identity
+		}
 	case listVersions:
 		outputs += `, pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(pg_catalog.hashtextextended(xmin::pg_catalog.text COLLATE pg_catalog."C", 0)))`
 		grouping = "GROUP BY " + key.formatColumns("scanned.%s")

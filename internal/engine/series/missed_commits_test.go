@@ -138,3 +138,15 @@ func TestMissedCommitsAreReadAcrossACrashWithCompressedWAL(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredPositionOmitsUnchangedPartitions(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, formatKeyFunction("int")+`CREATE TABLE items (id int PRIMARY KEY, points int DEFAULT 0) PARTITION BY HASH (id);
+		DO $$ BEGIN FOR n IN 0 .. 39 LOOP EXECUTE format('CREATE TABLE items_%s PARTITION OF items FOR VALUES WITH (MODULUS 40, REMAINDER %1$s)', n); END LOOP; END $$;`+resetItemsSQL)
+	f.startSeries(creditItemsSource)
+	require.NoError(t, f.landPart(3))
+	require.NoError(t, f.guard.SaveFeedPosition(t.Context(), f.pool))
+	require.Less(t, pgtest.QueryValue[int](t, f.Connect(t), `SELECT length(encrypted_content) FROM pgland.series_rows ORDER BY number DESC LIMIT 1`), 1500)
+	require.NoError(t, f.replaceLeader(`DELETE FROM items WHERE id = 7`))
+	requireDrift(t, f.replaceLeader(exchangeItemsSQL))
+}

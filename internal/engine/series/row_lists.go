@@ -8,12 +8,14 @@ package series
 
 import (
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"context"
 	"crypto/rand"
 	"encoding/gob"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -73,7 +75,7 @@ type rowLists struct {
 	// parentMaps is by table, for the kind listParents.
 	parentMaps     map[string]*parentMap
 	unsavedChanges []listChange
-	// position is the last stored one at the start of a verification. unsavedPosition, which can be nil, follows unsavedChanges.
+	// position is that of the last record that has one. unsavedPosition, which can be nil, follows unsavedChanges.
 	position        *feedPosition
 	unsavedPosition *feedPosition
 	// pendingRecord has changes whose append had an unknown outcome, or is nil.
@@ -166,6 +168,7 @@ func (l *rowLists) readRecords(ctx context.Context, kind string, read func(listR
 // storeRows lists the present rows of each table, and then appends the header. position precedes the call.
 func (l *rowLists) storeRows(ctx context.Context, connection *pgx.Conn, position *feedPosition) error {
 	l.firstNumber = l.lastNumber + 1
+	l.position = position
 	for index, definition := range l.definitions {
 		if definition.Kind == listNothing || definition.Kind == listUpdates {
 			continue
@@ -247,6 +250,28 @@ func (l *rowLists) setParent(table, identity, key string) []seal.KeyMove {
 	return []seal.KeyMove{{Table: table, Old: splitValues(oldKey), New: splitValues(key)}}
 }
 
+// takeUnsavedPosition omits the leaves if they equal those of the previous position.
+func (l *rowLists) takeUnsavedPosition() *feedPosition {
+	if l.unsavedPosition == nil {
+		return nil
+	}
+	stored := *l.unsavedPosition
+	if l.position != nil && reflect.DeepEqual(stored.Leaves, l.position.Leaves) {
+		stored.Leaves = nil
+	}
+	l.position = l.unsavedPosition
+	l.unsavedPosition = nil
+	return &stored
+}
+
+// loadPosition takes the position of each stored record, which can be nil, in their order.
+func (l *rowLists) loadPosition(stored *feedPosition) {
+	if stored != nil && stored.Leaves == nil && l.position != nil {
+		stored.Leaves = l.position.Leaves
+	}
+	l.position = cmp.Or(stored, l.position)
+}
+
 // saveChanges can be called again after an error, and continues where it has failed.
 func (l *rowLists) saveChanges(ctx context.Context) (err error) {
 	for l.pendingRecord != nil || len(l.unsavedChanges) > 0 || l.unsavedPosition != nil {
@@ -254,8 +279,7 @@ func (l *rowLists) saveChanges(ctx context.Context) (err error) {
 			count := min(len(l.unsavedChanges), chunkRowCount)
 			record := listRecord{Changes: l.unsavedChanges[:count]}
 			if count == len(l.unsavedChanges) {
-				record.Position = l.unsavedPosition
-				l.unsavedPosition = nil
+				record.Position = l.takeUnsavedPosition()
 			}
 			content, err := l.encodeRecord(record)
 			if err != nil {

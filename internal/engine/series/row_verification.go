@@ -3,7 +3,6 @@ package series
 // This file compares the tables with the lists of row_lists.go, after the change feed has missed commits or rows.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,7 +146,7 @@ func (v *verification) compareLists(ctx context.Context) error {
 		comparisons[index] = &keyComparison{verification: v, definition: definition, isPresent: map[string]bool{}}
 	}
 	err := v.lists.readRecords(ctx, recordChanges, func(record listRecord) error {
-		v.lists.position = cmp.Or(record.Position, v.lists.position)
+		v.lists.loadPosition(record.Position)
 		for _, change := range record.Changes {
 			if parents := v.lists.parentMaps[change.Table]; parents != nil {
 				parents.setKey(change.Identity, change.Key)

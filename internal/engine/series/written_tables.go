@@ -22,10 +22,10 @@ type tableUses struct {
 	isRead bool
 	// target is the table of the updates and deletes, or their root if they name several. It is nil without any.
 	target *catalog.Table
-	// joined is the table of the first reference that a divided FROM clause joins by the key, and joinedColumns has that key. Each of its rows gives a row of the result.
+	// joined is the table of the references that a divided FROM clause joins, and joinedColumns has the key in them. Each of its rows gives a row of the result.
 	joined        *catalog.Table
 	joinedColumns []string
-	// isIndirect is true if no reference is joined by the key. joined is then the first with join columns, and joinedColumns has those.
+	// isIndirect is true unless all of those have the key in the same columns. joinedColumns then has all their join columns.
 	isIndirect bool
 	// keyColumns is nil unless all have the key in those columns.
 	keyColumns []string
@@ -71,14 +71,10 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	uses.count++
 	uses.isWritten = uses.isWritten || write != nil
 	uses.isRead = uses.isRead || !isInsert
-	if (uses.joined == nil || uses.isIndirect) && r.joinedReferences[reference] && r.canIdentifyPart(table, r.referenceKeys[reference]) {
-		uses.joined = table
-		uses.joinedColumns = r.referenceKeys[reference]
-		uses.isIndirect = false
-	} else if uses.joined == nil && r.joinColumns[reference] != nil {
-		uses.joined = table
-		uses.joinedColumns = r.joinColumns[reference]
-		uses.isIndirect = true
+	if r.joinedReferences[reference] && r.canIdentifyPart(table, r.referenceKeys[reference]) {
+		r.addJoinedReference(&uses, table, r.referenceKeys[reference], false)
+	} else if r.joinColumns[reference] != nil {
+		r.addJoinedReference(&uses, table, r.joinColumns[reference], true)
 	}
 	if write != nil && !isInsert && uses.target != table {
 		if uses.target != nil {
@@ -89,6 +85,20 @@ func (r *restriction) addUse(reference *pg.RangeVar, write any) bool {
 	r.uses[table.RootOID] = uses
 	_, isUpdate := write.(*pg.UpdateStmt)
 	return uses.count == 1 && !isUpdate || !uses.isWritten || !uses.isRead || uses.keyColumns != nil
+}
+
+// addJoinedReference takes an item of a divided FROM clause, whose columns have the key or, with isIndirect, are its join columns.
+func (r *restriction) addJoinedReference(uses *tableUses, table *catalog.Table, columns []string, isIndirect bool) {
+	if uses.joined != nil && uses.joined != table {
+		table = r.tables.GetRoot(table.OID)
+	}
+	if uses.joined != nil && (uses.isIndirect || !slices.Equal(uses.joinedColumns, columns)) {
+		columns = slices.Compact(slices.Sorted(slices.Values(slices.Concat(uses.joinedColumns, columns))))
+		isIndirect = true
+	}
+	uses.joined = table
+	uses.joinedColumns = columns
+	uses.isIndirect = isIndirect
 }
 
 // canIdentifyPart reports whether the named columns of table stay unchanged, and can equal only one key.
