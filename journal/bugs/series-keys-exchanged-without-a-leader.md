@@ -8,7 +8,7 @@
 A committed transaction that the snapshot lacks stops the series if it has such a record, truncates the table, or inserts several keys that it has deleted. Without one, keys that were added or removed are ordinary rows, as they are in the feed. A transaction that is too large for the feed counts as an interruption.
 If the WAL is gone, the series continues only if no remaining row has an `xmin` after the snapshot.
 
-**Failed attempts.** The first rule stopped at any transaction with two deletes and two inserts, and so at one that replaced landed rows by new ones. It now compares the keys. Each stored position first repeated the layout of every partition, as an independent model tester found, and now omits unchanged ones. These were not built:
+**Failed attempts.** The first rule stopped at any transaction with two deletes and two inserts, and so at one that replaced landed rows by new ones. It now compares the keys. Each stored position first repeated the layout of every partition, as an independent model tester found, and now omits unchanged ones. The same tester moved a row into another partition, onto a key that an earlier transaction had deleted, which left the list equal. The flag of that move now counts, and so does any key that one transaction deletes and another inserts. These were not built:
 
 - Logical decoding from the slot. A failover loses the slot unless it is synchronized.
 - A trigger. It would run in customers' transactions, block `ALTER COLUMN ... TYPE` of the key or fail after it, and miss new partitions and transactions that are already open.

@@ -88,7 +88,9 @@ type tableWatch struct {
 	deletion struct {
 		transactionID uint64
 		leafOID       uint32
-		key           []string
+		// isPending is false after any other change. key is nil if the change lacks it.
+		isPending bool
+		key       []string
 	}
 }
 
@@ -324,6 +326,9 @@ func (w *tableWatch) setUnknownRows() { w.unknownTable = cmp.Or(w.unknownTable, 
 
 func (w *tableWatch) addMoves(commit transaction, change *changefeed.Change) {
 	deletion := w.deletion
+	w.deletion.isPending = w.source.LastOID != 0 && (change.IsDeleteOnly || change.Operation == changefeed.OperationDelete)
+	w.deletion.transactionID = commit.id
+	w.deletion.leafOID = change.RelationOID
 	w.deletion.key = nil
 	switch change.Operation {
 	case changefeed.OperationTruncate:
@@ -343,16 +348,14 @@ func (w *tableWatch) addMoves(commit transaction, change *changefeed.Change) {
 		if w.source.CanReplaceKey != nil || w.source.IsListPosition {
 			w.deletedKeys = append(w.deletedKeys, w.readKey(change.Relation, change.Old, nil))
 		}
-		if w.source.LastOID != 0 {
-			w.deletion.transactionID = commit.id
-			w.deletion.leafOID = change.RelationOID
+		if w.deletion.isPending {
 			w.deletion.key = w.readKey(change.Relation, change.Old, nil)
 		}
 	case changefeed.OperationInsert:
 		if w.source.CanReplaceKey != nil || w.source.IsListPosition {
 			w.insertedKeys = append(w.insertedKeys, w.readKey(change.Relation, change.New, nil))
 		}
-		if deletion.key != nil && deletion.transactionID == commit.id && deletion.leafOID != change.RelationOID {
+		if deletion.isPending && deletion.transactionID == commit.id && deletion.leafOID != change.RelationOID {
 			w.addMove(deletion.key, w.readKey(change.Relation, change.New, nil))
 		}
 	default:

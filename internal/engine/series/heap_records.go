@@ -24,19 +24,20 @@ const (
 	heap2MultiInsert = 0x50
 
 	// heapFlagsOffset locates the flags of an update or a delete.
-	heapFlagsOffset     = 7
-	updateHasOldTuple   = 1 << 2
-	updateHasOldKey     = 1 << 3
-	deleteIsSpeculative = 1 << 3
-	deleteHeaderSize    = 8
-	updateHeaderSize    = 14
-	truncateHeaderSize  = 12
+	heapFlagsOffset       = 7
+	updateHasOldTuple     = 1 << 2
+	updateHasOldKey       = 1 << 3
+	deleteIsSpeculative   = 1 << 3
+	deleteIsPartitionMove = 1 << 4
+	deleteHeaderSize      = 8
+	updateHeaderSize      = 14
+	truncateHeaderSize    = 12
 
 	// A logged tuple has loggedHeaderSize bytes instead of the first tupleHeaderSize.
 	loggedHeaderSize = 5
 	tupleHeaderSize  = 23
 
-	// maxDeletedIdentityCount limits the memory for one transaction.
+	// maxDeletedIdentityCount limits the memory for one transaction, and for one table.
 	maxDeletedIdentityCount = 100_000
 )
 
@@ -46,8 +47,7 @@ type leafLayout struct {
 	OID         uint32
 	DatabaseOID uint32
 	FileNode    uint32
-	// CountsEachUpdate is true if the table has no list, so that any update can be a move.
-	CountsEachUpdate bool
+	Kind        listKind
 	// Lengths has each attlen, and Alignments each attalign in bytes.
 	Lengths    []int
 	Alignments []int
@@ -93,25 +93,49 @@ func (w *writeCounts) addInserts(rowCount int, identity []byte) {
 	}
 }
 
+// tableDeletions finds a key that one transaction deletes and another inserts. A list does not show that, although either can be part of a move.
+type tableDeletions struct {
+	// transactionIDs is by the deleted identity. It is nil once it lacks one.
+	transactionIDs map[string]uint32
+	hasReusedKey   bool
+}
+
+func (d *tableDeletions) addDelete(transactionID uint32, identity []byte) {
+	if identity == nil || len(d.transactionIDs) >= maxDeletedIdentityCount {
+		d.transactionIDs = nil
+	}
+	if d.transactionIDs != nil {
+		d.transactionIDs[string(identity)] = transactionID
+	}
+}
+
+// addInsert takes a nil identity if that is not known.
+func (d *tableDeletions) addInsert(transactionID uint32, identity []byte) {
+	deleterID, isDeleted := d.transactionIDs[string(identity)]
+	d.hasReusedKey = d.hasReusedKey || d.transactionIDs == nil || isDeleted && deleterID != transactionID || identity == nil && len(d.transactionIDs) > 0
+}
+
 // writeCounter takes the records of the WAL in their order.
 type writeCounter struct {
+	// isJudged selects the top-level transactions whose writes are not counted.
+	isJudged         func(transactionID uint32) bool
 	leavesByFileNode map[uint32]leafLayout
-	tables           []string
+	deletionsByTable map[string]*tableDeletions
 	// topTransactionIDs is by the ID of a subtransaction, and subtransactionIDs is its inverse.
 	topTransactionIDs map[uint32]uint32
 	subtransactionIDs map[uint32][]uint32
 	counts            map[tableTransaction]writeCounts
 }
 
-func newWriteCounter(leaves []leafLayout) *writeCounter {
+func newWriteCounter(leaves []leafLayout, isJudged func(transactionID uint32) bool) *writeCounter {
 	counter := &writeCounter{
-		leavesByFileNode: map[uint32]leafLayout{}, topTransactionIDs: map[uint32]uint32{}, subtransactionIDs: map[uint32][]uint32{}, counts: map[tableTransaction]writeCounts{},
+		isJudged: isJudged, leavesByFileNode: map[uint32]leafLayout{}, deletionsByTable: map[string]*tableDeletions{},
+		topTransactionIDs: map[uint32]uint32{}, subtransactionIDs: map[uint32][]uint32{}, counts: map[tableTransaction]writeCounts{},
 	}
 	for _, leaf := range leaves {
 		counter.leavesByFileNode[leaf.FileNode] = leaf
-		counter.tables = append(counter.tables, leaf.Table)
+		counter.deletionsByTable[leaf.Table] = &tableDeletions{transactionIDs: map[string]uint32{}}
 	}
-	counter.tables = slices.Compact(slices.Sorted(slices.Values(counter.tables)))
 	return counter
 }
 
@@ -121,7 +145,7 @@ func (c *writeCounter) addCommit(transactionID uint32) {
 		delete(c.topTransactionIDs, subtransactionID)
 	}
 	delete(c.subtransactionIDs, transactionID)
-	for _, table := range c.tables {
+	for table := range c.deletionsByTable {
 		key := tableTransaction{table: table, transactionID: transactionID}
 		if counts := c.counts[key]; counts.hasKeyUpdate || counts.hasTruncation || min(counts.insertCount, counts.deleteCount) > 0 {
 			counts.deletedIdentities = nil
@@ -153,15 +177,24 @@ func (c *writeCounter) addRecord(record wal.Record) {
 	key := c.getCountKey(leaf, record)
 	counts := c.counts[key]
 	switch {
+	case c.isJudged(key.transactionID):
+		return
 	case record.Manager == managerHeap2 && operation == heap2MultiInsert:
 		counts.addInserts(int(binary.NativeEndian.Uint16(record.MainData[2:])), nil)
+		c.deletionsByTable[leaf.Table].addInsert(key.transactionID, nil)
 	case record.Manager != managerHeap:
 		return
 	case operation == heapInsert:
-		counts.addInserts(1, leaf.readIdentity(record.BlockData))
+		identity := leaf.readIdentity(record.BlockData)
+		counts.addInserts(1, identity)
+		c.deletionsByTable[leaf.Table].addInsert(key.transactionID, identity)
 	case operation == heapDelete && record.MainData[heapFlagsOffset]&deleteIsSpeculative == 0:
-		counts.addDelete(leaf.readIdentity(record.MainData[deleteHeaderSize:]))
-	case leaf.CountsEachUpdate && (operation == heapUpdate || operation == heapHOTUpdate), operation == heapUpdate && leaf.isKeyUpdate(record):
+		identity := leaf.readIdentity(record.MainData[deleteHeaderSize:])
+		counts.addDelete(identity)
+		c.deletionsByTable[leaf.Table].addDelete(key.transactionID, identity)
+		// A parent map follows a row into another partition.
+		counts.hasKeyUpdate = counts.hasKeyUpdate || record.MainData[heapFlagsOffset]&deleteIsPartitionMove != 0 && leaf.Kind != listParents
+	case leaf.Kind == listUpdates && (operation == heapUpdate || operation == heapHOTUpdate), operation == heapUpdate && leaf.isKeyUpdate(record):
 		counts.hasKeyUpdate = true
 	default:
 		return
@@ -183,7 +216,7 @@ func (c *writeCounter) addTruncation(record wal.Record) {
 			if leaf.DatabaseOID == binary.NativeEndian.Uint32(record.MainData) && leaf.OID == binary.NativeEndian.Uint32(oid) {
 				key := c.getCountKey(leaf, record)
 				counts := c.counts[key]
-				counts.hasTruncation = true
+				counts.hasTruncation = !c.isJudged(key.transactionID)
 				c.counts[key] = counts
 			}
 		}

@@ -57,3 +57,19 @@ func TestSeriesFollowsEachJoinedTableWhoseRowsItUses(t *testing.T) {
 		}
 	}
 }
+
+// Both the feed and the WAL have such an update as a delete and an insert.
+func TestRowOfAKeylessJoinedTableThatChangesItsPartition(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 9); CREATE TABLE refunds (account_id int);
+		CREATE TABLE events (account_id int) PARTITION BY RANGE (account_id);
+		CREATE TABLE first_events PARTITION OF events FOR VALUES FROM (0) TO (5); CREATE TABLE other_events PARTITION OF events DEFAULT; INSERT INTO events TABLE accounts`)
+	const source = batchAccounts + `INSERT INTO refunds SELECT a.id FROM accounts a JOIN events e ON e.account_id = a.id`
+	f.startSeries(source)
+	require.NoError(t, f.landPart(3))
+	f.commit(`UPDATE events SET account_id = 8 WHERE account_id = 1`)
+	requireDrift(t, f.landPart(1))
+	f.startSeries(source)
+	require.NoError(t, f.landPart(3))
+	requireDrift(t, f.replaceLeader(`UPDATE events SET account_id = 8 WHERE account_id = 2`))
+}

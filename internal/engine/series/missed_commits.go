@@ -23,15 +23,29 @@ import (
 // feedPosition separates the commits whose moves were judged from the later ones. It is stored.
 type feedPosition struct {
 	SystemID int64
-	// Snapshot is the text of a pg_snapshot in which only the former are visible. RestartLSN precedes every record of the latter.
-	Snapshot   string
+	// MinID, MaxID and RunningIDs are the parts of a pg_snapshot in which only the former are visible.
+	MinID      int64
+	MaxID      int64
+	RunningIDs []int64
+	// RestartLSN precedes every record of the latter.
 	RestartLSN wal.LSN
 	Leaves     []leafLayout
 }
 
-// leafLayoutsSQL returns a [leafLayout] for each leaf of the table $1, whose identity has the columns $2. $3 is its CountsEachUpdate.
+// widenID returns the 64-bit form of a transaction ID near p.
+func (p *feedPosition) widenID(transactionID uint32) int64 {
+	return p.MaxID + int64(int32(transactionID-uint32(p.MaxID)))
+}
+
+// isJudged takes the ID of a top-level transaction.
+func (p *feedPosition) isJudged(transactionID uint32) bool {
+	id := p.widenID(transactionID)
+	return id < p.MinID || id < p.MaxID && !slices.Contains(p.RunningIDs, id)
+}
+
+// leafLayoutsSQL returns a [leafLayout] for each leaf of the table $1, whose identity has the columns $2. $3 is its Kind.
 const leafLayoutsSQL = `
-	SELECT $1::text, c.oid, (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, $3::boolean, lengths, alignments, is_identity
+	SELECT $1::text, c.oid, (SELECT oid FROM pg_database WHERE datname = current_database()), relfilenode, $3::text, lengths, alignments, is_identity
 	FROM (SELECT t.oid FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace, parse_ident($1) parts WHERE nspname = parts[1]::name AND relname = parts[2]::name) root,
 	  pg_class c, LATERAL (
 	    SELECT array_agg(attlen ORDER BY attnum), array_agg(CASE attalign WHEN 'c' THEN 1 WHEN 's' THEN 2 WHEN 'i' THEN 4 ELSE 8 END ORDER BY attnum),
@@ -47,16 +61,17 @@ func readFeedPosition(ctx context.Context, service catalog.Querier, definitions 
 	position := &feedPosition{}
 	var restartLSN uint64
 	err := service.QueryRow(ctx, `
-		SELECT (SELECT system_identifier FROM pg_control_system()), pg_current_snapshot()::text, coalesce(max(restart_lsn) - '0/0', 0)::bigint
+		SELECT (SELECT system_identifier FROM pg_control_system()), pg_snapshot_xmin(pg_current_snapshot())::text::bigint, pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
+		  ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::bigint), coalesce(max(restart_lsn) - '0/0', 0)::bigint
 		FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, $1) AND active AND confirmed_flush_lsn IS NOT NULL`,
-		install.FeedSlotPrefix).Scan(&position.SystemID, &position.Snapshot, &restartLSN)
+		install.FeedSlotPrefix).Scan(&position.SystemID, &position.MinID, &position.MaxID, &position.RunningIDs, &restartLSN)
 	if err == nil && restartLSN == 0 {
 		return nil, changefeed.ErrNotStreaming
 	}
 	position.RestartLSN = wal.LSN(restartLSN)
 	for _, definition := range definitions {
 		if err == nil && (definition.hasIdentity() || definition.Kind == listUpdates) {
-			rows, _ := service.Query(ctx, leafLayoutsSQL, definition.Table, definition.Identity, definition.Kind == listUpdates)
+			rows, _ := service.Query(ctx, leafLayoutsSQL, definition.Table, definition.Identity, definition.Kind)
 			position.Leaves, err = pgx.AppendRows(position.Leaves, rows, pgx.RowToStructByPos[leafLayout])
 		}
 	}
@@ -70,7 +85,7 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 	if stored == nil || v.remaining.Upper == nil { // An earlier release has stored no position.
 		return v.requireEqualLists()
 	}
-	counts, err := countLoggedWrites(ctx, service, stored, present)
+	counter, err := countLoggedWrites(ctx, service, stored, present)
 	if errors.Is(err, wal.ErrUnreadable) {
 		return cmp.Or(v.requireEqualLists(), v.requireUnwrittenRows(ctx, stored, err))
 	} else if err != nil {
@@ -80,16 +95,18 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 	hasOtherFiles := !slices.EqualFunc(stored.Leaves, present.Leaves, func(left, right leafLayout) bool { return left.FileNode == right.FileNode })
 	for _, definition := range v.lists.definitions {
 		hasDifference := slices.Contains(v.differingTables, definition.Table)
-		var transactionIDs []uint32
-		for key, written := range counts {
+		deletions := counter.deletionsByTable[definition.Table]
+		mayDiffer := hasDifference || deletions != nil && deletions.hasReusedKey
+		var transactionIDs []int64
+		for key, written := range counter.counts {
 			// A parent map follows a row that is deleted and inserted again.
 			hasReplacement := definition.Kind == listKeys &&
-				(written.hasTruncation || written.reinsertCount > 1 || hasDifference && min(written.insertCount, written.deleteCount) > 0)
+				(written.hasTruncation || written.reinsertCount > 1 || mayDiffer && min(written.insertCount, written.deleteCount) > 0)
 			if key.table == definition.Table && (written.hasKeyUpdate || hasReplacement) {
-				transactionIDs = append(transactionIDs, key.transactionID)
+				transactionIDs = append(transactionIDs, stored.widenID(key.transactionID))
 			}
 		}
-		hasCommit, err := hasMissedCommit(ctx, service, v.guard.log.GetSeriesID(), stored, transactionIDs)
+		hasCommit, err := hasMissedCommit(ctx, service, v.guard.log.GetSeriesID(), transactionIDs)
 		switch {
 		case err != nil:
 			return err
@@ -98,7 +115,7 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 		case hasCommit && definition.Kind == listUpdates:
 			return newInterruptionRefusal(v.remaining, "someone has meanwhile updated rows of "+definition.Table+", which pgland cannot identify")
 		case hasCommit:
-			return newInterruptionRefusal(v.remaining, "someone has meanwhile changed a key of "+definition.Table+", or deleted several of its keys and inserted them again")
+			return newInterruptionRefusal(v.remaining, "someone has meanwhile changed a key of "+definition.Table+", or replaced its rows by others with the same keys")
 		}
 	}
 	return nil
@@ -116,7 +133,7 @@ func (v *verification) newDifferenceRefusal(table string) error {
 }
 
 // countLoggedWrites reads the WAL from stored up to the flush position.
-func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, present *feedPosition) (map[tableTransaction]writeCounts, error) {
+func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, present *feedPosition) (*writeCounter, error) {
 	if stored.SystemID != present.SystemID {
 		return nil, fmt.Errorf("%w: it is that of another cluster", wal.ErrUnreadable)
 	}
@@ -125,22 +142,18 @@ func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, prese
 		return nil, err
 	}
 	config.RuntimeParams["application_name"] = "pgland_series_wal"
-	counter := newWriteCounter(slices.Concat(stored.Leaves, present.Leaves))
-	return counter.counts, wal.ScanRecords(ctx, &config.Config, stored.RestartLSN, counter.addRecord)
+	counter := newWriteCounter(slices.Concat(stored.Leaves, present.Leaves), stored.isJudged)
+	return counter, wal.ScanRecords(ctx, &config.Config, stored.RestartLSN, counter.addRecord)
 }
 
-// hasMissedCommit reports whether one of transactionIDs has committed after stored, and is no part of the series. The feed delivers one that is still open.
-func hasMissedCommit(ctx context.Context, service catalog.Querier, seriesID string, stored *feedPosition, transactionIDs []uint32) (hasCommit bool, err error) {
+// hasMissedCommit reports whether one of transactionIDs has committed, and is no part of the series. The feed delivers one that is still open.
+func hasMissedCommit(ctx context.Context, service catalog.Querier, seriesID string, transactionIDs []int64) (hasCommit bool, err error) {
 	if len(transactionIDs) == 0 {
 		return false, nil
 	}
 	var committedIDs []string
-	// The cast to integer keeps the low 32 bits of the difference, with their sign.
-	err = service.QueryRow(ctx, `
-		SELECT ARRAY(SELECT id::text FROM unnest($1::bigint[]) short_id, CAST(pg_snapshot_xmax($2::text::pg_snapshot)::text AS bigint) recent_id,
-		    CAST((recent_id + (short_id - recent_id)::bit(32)::integer)::text AS xid8) id
-		  WHERE NOT pg_visible_in_snapshot(id, $2::text::pg_snapshot) AND coalesce(pg_xact_status(id), 'committed') = 'committed')`,
-		transactionIDs, stored.Snapshot).Scan(&committedIDs)
+	err = service.QueryRow(ctx, `SELECT ARRAY(SELECT id::text FROM unnest($1::bigint[]) id WHERE coalesce(pg_xact_status(id::text::xid8), 'committed') = 'committed')`,
+		transactionIDs).Scan(&committedIDs)
 	if err != nil {
 		return false, err
 	}
@@ -162,8 +175,8 @@ func (v *verification) requireUnwrittenRows(ctx context.Context, stored *feedPos
 		if definition.Kind == listKeys || definition.Kind == listUpdates {
 			err = readWithScript(ctx, v.connection, definition.Script, func() error {
 				return v.connection.QueryRow(ctx, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %s AND pg_catalog.age(xmin)
-					OPERATOR(pg_catalog.<=) (SELECT pg_catalog.age(pg_catalog.xid(pg_catalog.pg_snapshot_xmin($1::pg_catalog.text::pg_catalog.pg_snapshot)))))`,
-					definition.Table, remaining.formatCondition("")), stored.Snapshot).Scan(&mayBeWritten)
+					OPERATOR(pg_catalog.<=) (SELECT pg_catalog.age(pg_catalog.xid($1::bigint::pg_catalog.text::pg_catalog.xid8))))`,
+					definition.Table, remaining.formatCondition("")), stored.MinID).Scan(&mayBeWritten)
 			})
 		}
 		if code := sqlstate.GetCode(err); err != nil && (code == "" || sqlstate.IsTransient(code)) {

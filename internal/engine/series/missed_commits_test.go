@@ -35,16 +35,18 @@ func TestMissedCommitStopsASeriesOnlyIfItCanHaveMovedARow(t *testing.T) {
 			f := newGuardFixture(t, formatKeyFunction(test.typeName)+fmt.Sprintf(tableFormat, test.typeName)+test.suffixSQL+`; CREATE INDEX ON items (rank)`)
 			for sql, isStopped := range map[string]bool{
 				exchangeItemsSQL: true,
-				`DO $$ BEGIN ` + exchangeItemsSQL + `; EXCEPTION WHEN division_by_zero THEN END $$`:                                true,
-				`DELETE FROM items WHERE id IN (get_key(1), get_key(8)); INSERT INTO items (id) VALUES (get_key(8)), (get_key(1))`: true,
-				`TRUNCATE items; INSERT INTO items (id) SELECT get_key(n) FROM generate_series(1, 9) n`:                            true,
-				`DELETE FROM items WHERE id = get_key(8); INSERT INTO items (id) VALUES (get_key(0))`:                              true,
-				`DELETE FROM items WHERE id <= get_key(2); INSERT INTO items (id) VALUES (get_key(20)), (get_key(21))`:             false,
-				`BEGIN; ` + exchangeItemsSQL + `; ROLLBACK`:                                                                        false,
-				`SELECT FROM items FOR UPDATE; UPDATE items SET id = id, note = 'n', rank = 1`:                                     false,
-				`UPDATE items SET note = repeat('n', 200), body = NULL, rank = 2`:                                                  false,
-				`DELETE FROM items WHERE id = get_key(8); INSERT INTO items (id) VALUES (get_key(8))`:                              false,
-				`DELETE FROM items WHERE id IN (get_key(7), get_key(8)); COMMIT; INSERT INTO items (id) VALUES (get_key(20))`:      false,
+				`DO $$ BEGIN ` + exchangeItemsSQL + `; EXCEPTION WHEN division_by_zero THEN END $$`:                                                    true,
+				`DELETE FROM items WHERE id IN (get_key(1), get_key(8)); INSERT INTO items (id) VALUES (get_key(8)), (get_key(1))`:                     true,
+				`TRUNCATE items; INSERT INTO items (id) SELECT get_key(n) FROM generate_series(1, 9) n`:                                                true,
+				`DELETE FROM items WHERE id = get_key(8); INSERT INTO items (id) VALUES (get_key(0))`:                                                  true,
+				`DELETE FROM items WHERE id <= get_key(2); INSERT INTO items (id) VALUES (get_key(20)), (get_key(21))`:                                 false,
+				`DELETE FROM items WHERE id = get_key(8); COMMIT; UPDATE items SET id = get_key(8) WHERE id = get_key(1)`:                              true,
+				`DELETE FROM items WHERE id = get_key(8); COMMIT; DELETE FROM items WHERE id = get_key(1); INSERT INTO items (id) VALUES (get_key(8))`: true,
+				`BEGIN; ` + exchangeItemsSQL + `; ROLLBACK`:                                                                                            false,
+				`SELECT FROM items FOR UPDATE; UPDATE items SET id = id, note = 'n', rank = 1`:                                                         false,
+				`UPDATE items SET note = repeat('n', 200), body = NULL, rank = 2`:                                                                      false,
+				`DELETE FROM items WHERE id = get_key(8); INSERT INTO items (id) VALUES (get_key(8))`:                                                  false,
+				`DELETE FROM items WHERE id IN (get_key(7), get_key(8)); COMMIT; INSERT INTO items (id) VALUES (get_key(20))`:                          false,
 			} {
 				f.commit(resetItemsSQL)
 				f.startSeries(creditItemsSource)
@@ -66,10 +68,10 @@ func TestStoredPositionSeparatesJudgedCommitsFromOpenTransactions(t *testing.T) 
 	t.Parallel()
 	f := newGuardFixture(t, formatKeyFunction("int")+itemsSchemaSQL+resetItemsSQL)
 	f.startSeries(creditItemsSource)
-	f.commit(`UPDATE items SET id = -1 WHERE id = 2`)
+	f.commit(`UPDATE items SET id = -1 WHERE id = 2; COMMIT; DELETE FROM items WHERE id = 7; COMMIT; INSERT INTO items VALUES (7)`)
 	require.NoError(t, f.landPart(3))
 	require.NoError(t, f.guard.SaveFeedPosition(t.Context(), f.pool))
-	require.NoError(t, f.replaceLeader())
+	require.NoError(t, f.replaceLeader(`DELETE FROM items WHERE id = 3; INSERT INTO items VALUES (20)`))
 	f.commit(`BEGIN; ` + exchangeItemsSQL)
 	require.NoError(t, f.guard.SaveFeedPosition(t.Context(), f.pool))
 	requireDrift(t, f.replaceLeader(`COMMIT`))

@@ -42,7 +42,6 @@ func TestListCoversEachRemainingKey(t *testing.T) {
 		f.commit(fmt.Sprintf(replaceSQL, "('b', 1)", key))
 	}
 	require.ErrorContains(t, f.replaceLeader(fmt.Sprintf(replaceSQL, landedKey, "('tenant 3', 300000)")), "remaining keys")
-	require.NoError(t, f.replaceLeader(`DELETE FROM items WHERE id = 300000`))
 }
 
 // The digest is that which an earlier release stored for the keys 3 and 4.
