@@ -54,6 +54,8 @@ type KeyBaseline struct {
 	// IsComplete is true if ExistingHashes identifies every row that matched CoveredRows.
 	IsComplete  bool          `json:"is_complete,omitempty"`
 	CoveredRows filter.Filter `json:"covered_rows,omitzero"`
+	// IgnoresUpdates is true if the rehearsal inserted values without a search for them. Only a delete then counts against an unlisted one.
+	IgnoresUpdates bool `json:"ignores_updates,omitempty"`
 	// IsFolded is true if ExistingHashes also has the result of hashFoldedValues for every row of the table.
 	IsFolded bool `json:"is_folded,omitempty"`
 	// Prefix, unless it is empty, is a text such that ExistingHashes identifies every row whose first column begins with it.

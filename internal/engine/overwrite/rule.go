@@ -34,7 +34,7 @@ type TableAnalysis struct {
 	// ReplacedColumns lists the columns whose new value can be a constant: a top-level statement assigns
 	// them without an exemption, or other code does not compute them from themselves.
 	ReplacedColumns []string `json:"replaced_columns,omitempty"`
-	// SelectedColumns lists those of them that can get a copy of a stored value, or one of several constants.
+	// SelectedColumns lists those of them that can get a copy of a stored value, or one of several constants, and that no write computes from themselves.
 	SelectedColumns []string `json:"selected_columns,omitempty"`
 	// Exemptions is by the index of a top-level statement that updates the table.
 	Exemptions map[int]Exemption `json:"exemptions,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/pgland/pgland/internal/sql/catalog"
+	"github.com/pgland/pgland/internal/sql/footprint/filter"
 	"github.com/pgland/pgland/internal/sql/syntax"
 )
 
@@ -34,11 +35,11 @@ func (r *Rule) bindSearches(root *catalog.Table) (searches []*boundSearch) {
 	// Hidden code that the rehearsal did not reach can search any table.
 	_, hasVisibleInsert := r.Analysis.Inserts[root.QualifiedName]
 	if !hasVisibleInsert && len(rehearsed) == 0 && (table == nil || !table.HasInserts && !table.isUnknown) {
-		rehearsed = append(rehearsed, *r.newSearchBaseline(root, Search{IsHidden: true}))
+		rehearsed = append(rehearsed, *r.newSearchBaseline(root, Search{IsHidden: true, IgnoresUpdates: true}))
 	}
 	for _, search := range r.Analysis.Inserts[root.QualifiedName].Searches {
 		isRehearsed := slices.ContainsFunc(rehearsed, func(other SearchBaseline) bool {
-			return !other.IsHidden && slices.Equal(other.EquatedColumns, search.EquatedColumns)
+			return !other.IsHidden && slices.Equal(other.EquatedColumns, search.EquatedColumns) && other.IgnoresUpdates == search.IgnoresUpdates
 		})
 		if !isRehearsed {
 			rehearsed = append(rehearsed, *r.newSearchBaseline(root, search))
@@ -132,11 +133,11 @@ func (r *Recorder) compareSearchedInsert(root *table, leaf *catalog.Table, row [
 		}
 		isCovered := search.coversGroup(groupValues)
 		if hasListedRows || !isCovered || search.OmitsUnreadRows {
-			r.comparison.addOtherTableTests(found, search.OtherTables)
+			r.comparison.addOtherTableTests(found, &search.Search)
 		}
 		switch {
 		case !isCovered:
-			r.comparison.addUnlistedInsert(found, search.RowColumns)
+			r.comparison.addUnlistedInsert(found, search.listFeedColumns(search.RowColumns))
 		case hasListedRows:
 			state.unverifiedInserts[insert.getGroup()] = unverifiedInsert{groupValues, found}
 		}
@@ -180,7 +181,7 @@ func (r *Recorder) verifySearchedRows(ctx context.Context, querier catalog.Queri
 	}
 	for group, insert := range state.unverifiedInserts {
 		if insert.violation.insertion == insertionAfterUnverifiedSearch {
-			r.comparison.addUnlistedInsert(insert.violation, group.search.RowColumns)
+			r.comparison.addUnlistedInsert(insert.violation, group.search.listFeedColumns(group.search.RowColumns))
 			delete(state.unverifiedInserts, group)
 		}
 	}
@@ -200,7 +201,8 @@ func (c searchComparison) testManyRows(ctx context.Context, groups []searchedPai
 		return false, nil
 	}
 	root := c.unverifiedInserts[groups[0]].violation.table
-	return testRemoval.isIntact(ctx, root.feedTable, groups[0].search.RowColumns)
+	search := groups[0].search
+	return testRemoval.isIntact(ctx, root.feedTable, search.listFeedColumns(search.RowColumns))
 }
 
 // verifyGroups takes the keys of c.unverifiedInserts that belong to one search.
@@ -209,7 +211,29 @@ func (c searchComparison) verifyGroups(ctx context.Context, querier catalog.Quer
 		return nil
 	}
 	search := groups[0].search
-	condition := search.ListedRows.FormatSQL()
+	err := c.verifyGroupsAmong(ctx, querier, groups, search.ListedRows.FormatSQL())
+	if err != nil || !search.IgnoresUpdates || search.ListedRows.IsAll() {
+		return err
+	}
+	// An update can have made a listed row fail that condition.
+	var remaining []searchedPair
+	for _, group := range groups {
+		if insert, isUnverified := c.unverifiedInserts[group]; isUnverified {
+			insert.violation = new(*insert.violation)
+			insert.violation.insertion = insertionAfterUnverifiedSearch
+			c.unverifiedInserts[group] = insert
+			remaining = append(remaining, group)
+		}
+	}
+	if len(remaining) == 0 {
+		return nil
+	}
+	return c.verifyGroupsAmong(ctx, querier, remaining, filter.All().FormatSQL())
+}
+
+// verifyGroupsAmong is verifyGroups for the rows that meet condition.
+func (c searchComparison) verifyGroupsAmong(ctx context.Context, querier catalog.Querier, groups []searchedPair, condition string) error {
+	search := groups[0].search
 	for position, grouped := range search.groupColumns {
 		var literals []string
 		for _, group := range groups {

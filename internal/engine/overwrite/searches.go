@@ -2,8 +2,8 @@ package overwrite
 
 // This file and search_comparison.go protect the rows that a change searches for before an insert, as in INSERT ... WHERE NOT EXISTS.
 //
-// The rehearsal lists the rows that a search can find. An insert that differs from each of the rehearsal's in any column passes only
-// if all of them still exist, with the same values in the columns that it reads. That needs no knowledge of the search.
+// The rehearsal lists the rows that a search can find. An insert that differs from each of the rehearsal's in any column passes only if all of them still exist.
+// If it differs in a searched column or a constant, they must also have the same values in the columns that the search reads. Each of these tests has its own list.
 // If the analysis proves that it equates columns with the inserted values, only the group of rows with those values counts.
 
 import (
@@ -43,6 +43,10 @@ type Search struct {
 	// TestedColumns lists the columns of their conditions, and UsedColumns all that they read.
 	TestedColumns []string `json:"tested_columns,omitempty"`
 	UsedColumns   []string `json:"-"`
+	// DecidingColumns lists further columns from which the file's updates can compute those.
+	DecidingColumns []string `json:"-"`
+	// IgnoresUpdates is true if only a deleted row counts. Two inserts then differ if any of their columns does.
+	IgnoresUpdates bool `json:"ignores_updates,omitempty"`
 	// Rows covers the rows that they find in any execution. Only a rehearsal needs it.
 	Rows filter.Filter `json:"-"`
 	// OtherTables lists the further tables that decide which rows they find. No list covers those.
@@ -112,6 +116,14 @@ type SearchBaseline struct {
 
 // isComplete reports whether s.RowHashes has every row that any execution of the search could have found.
 func (s *SearchBaseline) isComplete() bool { return s.CoveredGroups.IsAll() && !s.OmitsUnreadRows }
+
+// listFeedColumns returns the argument of a [RemovalTest] for a table of which the search reads columnNames.
+func (s *Search) listFeedColumns(columnNames []string) []string {
+	if s.IgnoresUpdates {
+		return nil
+	}
+	return columnNames
+}
 
 func (s *SearchBaseline) canRefuse() bool { return len(s.RowHashes) > 0 || !s.isComplete() }
 
@@ -261,11 +273,22 @@ func (r *Recorder) recordRehearsedRow(root *table, row version, isInserted bool)
 	r.rehearsedRows[root.OID] = rows
 }
 
-// listExecutedSearches returns the searches of root in the rehearsal with the footprint executed.
-func (r *Rule) listExecutedSearches(root *catalog.Table, executed *footprint.Footprint) []Search {
+// listExecutedSearches returns the searches of root in the rehearsal with the footprint executed, and a copy of each with IgnoresUpdates.
+func (r *Rule) listExecutedSearches(root *catalog.Table, executed *footprint.Footprint) (searches []Search) {
 	if !r.ComparesSearchedRows(root) {
 		return nil
 	}
+	for _, search := range r.listVisibleAndHiddenSearches(root, executed) {
+		if !search.IgnoresUpdates {
+			searches = append(searches, search)
+		}
+		search.IgnoresUpdates = true
+		searches = append(searches, search)
+	}
+	return searches
+}
+
+func (r *Rule) listVisibleAndHiddenSearches(root *catalog.Table, executed *footprint.Footprint) []Search {
 	searches := slices.Clone(r.Analysis.Inserts[root.QualifiedName].Searches)
 	hierarchyOIDs := ListHierarchyOIDs(r.catalog, root)
 	hidden := Search{IsHidden: true, SpansInheritance: sliceset.ContainsAny(executed.HiddenScanTables, hierarchyOIDs)}
@@ -309,14 +332,20 @@ func findReadRows(root *catalog.Table, executed *footprint.Footprint) filter.Fil
 	return filter.Or(append(filters[""], traced)...).Project(func(name string) bool { return root.FindColumn(name) >= 0 })
 }
 
+// needsAllColumns reports whether only all stored columns identify a row of root for s. A captured row has no value for a virtual one.
+func (s *Search) needsAllColumns(root *catalog.Table) bool {
+	names := slices.Concat(s.TestedColumns, s.UsedColumns, s.DecidingColumns)
+	return len(root.Key)+len(names) == 0 ||
+		slices.ContainsFunc(root.Columns, func(definition catalog.Column) bool {
+			return definition.IsVirtual && slices.Contains(names, definition.Name)
+		})
+}
+
 // newSearchBaseline returns a baseline that covers no group.
 func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBaseline {
 	described := &SearchBaseline{Search: search, CoveredGroups: filter.None()}
 	inserts := r.Analysis.Inserts[root.QualifiedName]
-	// A captured row has no value for a virtual column, so the stored ones identify a row instead.
-	usesVirtualColumn := slices.ContainsFunc(root.Columns, func(definition catalog.Column) bool {
-		return definition.IsVirtual && slices.Contains(slices.Concat(search.TestedColumns, search.UsedColumns), definition.Name)
-	})
+	needsAllColumns := search.needsAllColumns(root)
 	for _, definition := range root.Columns {
 		name := definition.Name
 		hasKnownEquality := definition.IsDeterministic && (keyClasses[definition.OutputFunction] != "" || definition.OutputFunction == "citextout")
@@ -328,14 +357,21 @@ func (r *Rule) newSearchBaseline(root *catalog.Table, search Search) *SearchBase
 		if isGrouped {
 			described.GroupColumns = append(described.GroupColumns, name)
 		}
-		needsAllColumns := usesVirtualColumn || len(root.Key)+len(search.TestedColumns)+len(search.UsedColumns) == 0
-		if !definition.IsVirtual && (isUsed || slices.Contains(root.Key, name) || needsAllColumns) {
+		isKey := slices.Contains(root.Key, name)
+		isSearched := isTested || isUsed && len(search.EquatedColumns) == 0
+		identifiesRow := isKey || isUsed || needsAllColumns || slices.Contains(search.DecidingColumns, name)
+		identifiesInsert := isSearched || slices.Contains(inserts.ConstantColumns, name)
+		if search.IgnoresUpdates {
+			identifiesRow = isKey || isGrouped || len(root.Key)+len(search.EquatedColumns) == 0 && identifiesRow
+			identifiesInsert = isUsed || !definition.IsGenerated
+		}
+		if identifiesRow && !definition.IsVirtual {
 			described.RowColumns = append(described.RowColumns, name)
 		}
-		if !isVolatile && (isUsed || !definition.IsGenerated) {
+		if identifiesInsert && !isVolatile {
 			described.InsertColumns = append(described.InsertColumns, name)
 		}
-		if !isVolatile && (isTested || isUsed && len(search.EquatedColumns) == 0) {
+		if isSearched && !isVolatile {
 			described.DirectiveColumns = append(described.DirectiveColumns, name)
 		}
 	}

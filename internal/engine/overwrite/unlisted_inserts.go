@@ -54,13 +54,13 @@ func (c *comparison) addUnlistedInsert(found *violation, columnNames []string) {
 	c.addRemovalTest(found, found.table.OID, found.table.feedTable, columnNames)
 }
 
-// addOtherTableTests takes an insert that passes only if no row of tables has lost its searched values.
-func (c *comparison) addOtherTableTests(found *violation, tables []SearchedTable) {
-	for index := range tables {
-		other := &tables[index]
+// addOtherTableTests takes an insert that passes only if no row of search.OtherTables has lost its searched values.
+func (c *comparison) addOtherTableTests(found *violation, search *Search) {
+	for index := range search.OtherTables {
+		other := &search.OtherTables[index]
 		dependent := *found
 		dependent.otherTableName = other.Table.Name
-		c.addRemovalTest(&dependent, other.Table.RootOID, &other.Table, other.Columns)
+		c.addRemovalTest(&dependent, other.Table.RootOID, &other.Table, search.listFeedColumns(other.Columns))
 	}
 }
 
@@ -90,7 +90,13 @@ func (u unlistedInserts) addTo(summary violationSummary) {
 }
 
 // listCollidingColumns returns the columns that decide whether a row collides in keys with keyColumns. Any can decide whether a partial index has it.
+// It omits the keys with [KeyBaseline.IgnoresUpdates].
 func (t *table) listCollidingColumns(keyColumns []column) []string {
+	keyColumns = slices.DeleteFunc(slices.Clone(keyColumns), func(keyColumn column) bool {
+		return matchesAll(t.insertedKeys, func(key insertedKey) bool {
+			return key.rehearsed.IgnoresUpdates || !slices.Contains(key.columns, keyColumn)
+		})
+	})
 	if slices.ContainsFunc(t.insertedKeys, func(key insertedKey) bool { return !key.isWhole && slices.Contains(keyColumns, key.columns[0]) }) {
 		return t.ListColumnNames()
 	}

@@ -53,6 +53,8 @@ type access struct {
 	decidesNoInsert bool
 	// isSource is true if an insert takes its rows or a column from this scan, so that it needs a row there.
 	isSource bool
+	// isMaximum is true if the scan only gives max() as a value to an insert.
+	isMaximum bool
 	// joinedAccesses has lists of the accesses that decide with this one whether a query finds a row.
 	joinedAccesses [][]*access
 	// equalities lists values that the columns of each row have. See [column.identity].

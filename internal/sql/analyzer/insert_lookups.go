@@ -132,7 +132,7 @@ func (a *analyzer) describeSearches(root *catalog.Table, inserts overwrite.Inser
 		a.addDecidingReads(search, scan, root, indexReadColumns())
 	}
 	if a.readsClearedReference(root) {
-		findSearch(&inserts, nil).Rows = filter.All()
+		findSearch(&inserts, nil, true).Rows = filter.All()
 	}
 	inserts.IndexedRows, inserts.ConditionColumns = a.describePartialKeys(root)
 	inserts.IsSearched = len(scans) > 0
@@ -171,10 +171,10 @@ func (a *analyzer) indexReadColumns() map[uint32][]string {
 func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root *catalog.Table, readColumns map[uint32][]string) {
 	// An earlier update can compute a searched column from any other.
 	if slices.ContainsFunc(scan.listUsedColumns(), func(name string) bool { return len(a.getWriteSet(scan.table).updatesByColumn[name]) > 0 }) {
-		search.UsedColumns = sliceset.Add(search.UsedColumns, readColumns[scan.table.RootOID]...)
+		search.DecidingColumns = sliceset.Add(search.DecidingColumns, readColumns[scan.table.RootOID]...)
 	}
 	if scan.table.RootOID != root.OID {
-		search.AddOtherTable(footprint.DescribeTable(a.catalog, scan.table.RootOID), search.UsedColumns)
+		search.AddOtherTable(footprint.DescribeTable(a.catalog, scan.table.RootOID), slices.Concat(search.UsedColumns, search.DecidingColumns))
 	}
 	for _, other := range slices.Concat(scan.joinedAccesses...) {
 		if other.kind == accessScan && other.table.RootOID != root.OID && !other.isSource {
@@ -183,22 +183,24 @@ func (a *analyzer) addDecidingReads(search *overwrite.Search, scan *access, root
 	}
 }
 
-// findSearch returns the element of inserts.Searches for equatedColumns, which it adds if there is none.
-func findSearch(inserts *overwrite.InsertAnalysis, equatedColumns []string) *overwrite.Search {
-	index := slices.IndexFunc(inserts.Searches, func(search overwrite.Search) bool { return slices.Equal(search.EquatedColumns, equatedColumns) })
+// findSearch returns the element of inserts.Searches with equatedColumns and ignoresUpdates, which it adds if there is none.
+func findSearch(inserts *overwrite.InsertAnalysis, equatedColumns []string, ignoresUpdates bool) *overwrite.Search {
+	index := slices.IndexFunc(inserts.Searches, func(search overwrite.Search) bool {
+		return slices.Equal(search.EquatedColumns, equatedColumns) && search.IgnoresUpdates == ignoresUpdates
+	})
 	if index < 0 && len(inserts.Searches) >= maxSearches && len(equatedColumns) > 0 {
-		return findSearch(inserts, nil)
+		return findSearch(inserts, nil, ignoresUpdates)
 	}
 	if index < 0 {
 		index = len(inserts.Searches)
-		inserts.Searches = append(inserts.Searches, overwrite.Search{EquatedColumns: equatedColumns, Rows: filter.None()})
+		inserts.Searches = append(inserts.Searches, overwrite.Search{EquatedColumns: equatedColumns, IgnoresUpdates: ignoresUpdates, Rows: filter.None()})
 	}
 	return &inserts.Searches[index]
 }
 
 // addSearch adds scan to the result of findSearch, and returns that.
 func addSearch(inserts *overwrite.InsertAnalysis, scan *access, equatedColumns []string) *overwrite.Search {
-	search := findSearch(inserts, equatedColumns)
+	search := findSearch(inserts, equatedColumns, scan.isMaximum)
 	search.Rows = filter.Or(search.Rows, scan.getLiteralFilter())
 	search.UsedColumns = sliceset.Add(search.UsedColumns, scan.listUsedColumns()...)
 	search.TestedColumns = sliceset.Add(search.TestedColumns, slices.Concat(scan.getCondition().listColumns(), scan.selectingColumns, scan.joinedColumns)...)

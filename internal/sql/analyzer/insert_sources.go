@@ -21,12 +21,27 @@ type sourceFinder struct {
 }
 
 // markInsertSource takes an insert into target, the output of its query, and the accesses of that query and its WITH clause.
-// It sets decidesNoInsert for each scan of target that is a source, and isSource for each source.
+// It sets decidesNoInsert for each scan of target that is a source, isSource for each source, and isMaximum. ON CONFLICT makes an insert depend on its values.
 func (a *analyzer) markInsertSource(insert *pg.InsertStmt, output *relation, accesses []*access, target *tableDefinition) {
 	query := insert.SelectStmt.GetSelectStmt()
 	finder := sourceFinder{a, insert, slices.Concat(insert.WithClause.GetCtes(), query.GetWithClause().GetCtes())}
 	names := finder.listSources(query)
+	queries := []*pg.SelectStmt{query}
+	syntax.Walk(slices.Concat(query.GetTargetList(), query.GetValuesLists()), func(node any) bool {
+		link, isLink := node.(*pg.SubLink)
+		if link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+			queries = append(queries, link.Subselect.GetSelectStmt())
+		}
+		return !isLink && !isNodeOf[*pg.FuncCall](node) && !isNodeOf[*pg.CaseExpr](node) // A function can return a set.
+	})
+	var maximumNames []*pg.RangeVar
+	for _, candidate := range queries {
+		if insert.OnConflictClause == nil && isMaximumQuery(candidate) {
+			maximumNames = append(maximumNames, candidate.FromClause[0].GetRangeVar())
+		}
+	}
 	for _, current := range accesses {
+		current.isMaximum = current.isMaximum || slices.Contains(maximumNames, current.location.Name)
 		current.isSource = current.isSource || slices.Contains(names, current.location.Name)
 		current.decidesNoInsert = current.decidesNoInsert || current.table.RootOID == target.RootOID && slices.Contains(names, current.location.Name)
 	}
@@ -39,6 +54,20 @@ func (a *analyzer) markInsertSource(insert *pg.InsertStmt, output *relation, acc
 			value.addNullEquality(a.identifyColumn(value))
 		}
 	}
+}
+
+// isMaximumQuery reports whether query selects max() of one table, outside any call or CASE, and has no HAVING clause.
+func isMaximumQuery(query *pg.SelectStmt) (hasMaximum bool) {
+	if len(query.GetFromClause()) != 1 || query.FromClause[0].GetRangeVar() == nil || query.HavingClause != nil {
+		return false
+	}
+	syntax.Walk(query.TargetList, func(node any) bool {
+		call, isCall := node.(*pg.FuncCall)
+		_, name := syntax.SplitName(call.GetFuncname())
+		hasMaximum = hasMaximum || name == "max"
+		return !isCall && !isNodeOf[*pg.SubLink](node) && !isNodeOf[*pg.CaseExpr](node)
+	})
+	return hasMaximum
 }
 
 // listOwnTables returns the tables that are inner items of the FROM clause of query.

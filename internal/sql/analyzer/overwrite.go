@@ -194,6 +194,7 @@ func (a *analyzer) describeOverwrites() overwrite.Analysis {
 	}
 	for rootName, table := range analysis.Tables {
 		table.ReplacedColumns = sliceset.Add(table.ReplacedColumns, sliceset.Subtract(table.ComparedColumns, relativeNames[rootName])...)
+		table.SelectedColumns = sliceset.Subtract(table.SelectedColumns, relativeNames[rootName])
 		analysis.Tables[rootName] = table
 	}
 	for key, exemption := range exemptions {

@@ -78,13 +78,13 @@ func (a *analyzer) countChoices(value *pg.Node, env environment) (count int) {
 	case *pg.A_Const:
 		return 1
 	case *pg.ColumnRef:
-		return env.scope.resolve(node).countChoices()
+		return a.countColumnChoices(env.scope.resolve(node))
 	case *pg.SubLink:
 		output := a.subLinkOutputs[node]
 		if slices.ContainsFunc(node.Subselect.GetSelectStmt().GetTargetList(), isExtremum) {
 			return maxLiterals
 		} else if output != nil && len(output.columns) == 1 {
-			return output.columns[0].countChoices()
+			return a.countColumnChoices(output.columns[0])
 		}
 	case *pg.TypeCast:
 		branches = []*pg.Node{node.Arg}
@@ -116,11 +116,12 @@ func isExtremum(target *pg.Node) bool {
 	return name == "max" || name == "min"
 }
 
-func (c *column) countChoices() int {
-	if c.access != nil && c.access.kind == accessScan {
+// countColumnChoices is countChoices for a column. The file can have computed a value in a table that it has written.
+func (a *analyzer) countColumnChoices(value *column) int {
+	if value.access != nil && value.access.kind == accessScan && !a.isWritten[value.access.table.RootOID] {
 		return maxLiterals
 	}
-	return len(c.literals)
+	return len(value.literals)
 }
 
 // listRelativeColumns returns the columns of table that current, its cascade or its BEFORE triggers compute from themselves.
