@@ -10,6 +10,8 @@ Found by an independent model tester. **It is partly open.**
 
 **A failed attempt.** Descending into every member would decline the usual audit of differences, `{"updated_at": [old, new]}`. Members with the name of a column of the changed row are therefore skipped.
 
+**A regression.** A later tester found that a column with a nondeterministic collation failed the parser's regular expression. The text is now parsed under `C`.
+
 **Cost.** A text or number column with the name of a time is parsed for each written row. That time was not measured.
 
 **Tests.** `TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow`. `TestPeriodBesideAClockReadingIsNotInverted` is an expected failure.

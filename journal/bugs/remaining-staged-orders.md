@@ -18,6 +18,8 @@ Reading the code gave four more: an overflow of a partial sum, a unique value be
 
 **Cost.** These now land in place or as a series: a cascade beside a `SET NULL`, two `SET NULL`, a recount below a cascade, different amounts for one row under a `CHECK`, and a trigger that inserts a parent and its child. Of the 72 cases of `TestOrderedWritesEqualPlainSQL` with seeds 1 to 6, which are built from such constructs, 21 landed by `shadow` instead of 32. Of the corpus's 302 proposals, 242 can be planned, and the new rules decline none that the earlier ones planned. The 20 of those that can fire a counter or a recount also pass the comparison.
 
+A later tester found no wrong order in about 85 cases. It showed false declines, which are staged again: a counter that also assigns a constant, and `UNION ALL` on the right of a `LEFT JOIN`.
+
 **Tests.** `TestConsequencesThatCanObserveEachOtherAreDeclined` and `TestDifferentAdditionsToOneRowAreStagedOnlyIfTheyAreExactAndUnobserved`.
 
 ## Identifiers

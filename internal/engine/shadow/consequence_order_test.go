@@ -118,6 +118,10 @@ func TestConsequencesThatCanObserveEachOtherAreDeclined(t *testing.T) {
 			`ALTER TABLE wallets ADD is_open bool DEFAULT true;` + formatRowTrigger("close_wallet", "BEFORE UPDATE ON wallets", `NEW.is_open := NEW.balance > 0;`) +
 				formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET balance = balance - 100 WHERE id = NEW.wallet_id AND is_open;`), paySQL, "a column that it sets",
 		},
+		"two counters that assign constants": {
+			`ALTER TABLE wallets ADD is_used bool;` + formatRowTrigger("pay", "AFTER UPDATE ON bills",
+				`UPDATE wallets SET balance = balance + 1, is_used = true WHERE id = NEW.id; UPDATE wallets SET balance = balance + 1, is_used = false WHERE id = OLD.id;`), paySQL, orderError,
+		},
 		"delete that a trigger can skip": {
 			formatRowTrigger("keep_wallet", "BEFORE DELETE ON wallets", `INSERT INTO postings (wallet_id) VALUES (OLD.id); IF OLD.id > 1 THEN RETURN OLD; END IF;`) +
 				formatRowTrigger("remove_wallet", "AFTER UPDATE ON bills", `DELETE FROM wallets WHERE id = NEW.wallet_id;`), paySQL, "BEFORE DELETE",
@@ -222,10 +226,10 @@ func TestUsualFormsOfACounterAreStaged(t *testing.T) {
 	t.Parallel()
 	for _, assignments := range []string{
 		`balance = balance - OLD.id + NEW.id * 2`, `balance = NEW.id + balance`,
-		`balance = balance + CASE WHEN NEW.id > 50 THEN NEW.id ELSE -1 END`, `balance = balance + NEW.id, used_at = now()`,
+		`balance = balance + CASE WHEN NEW.id > 50 THEN NEW.id ELSE -1 END`, `balance = balance + NEW.id, used_at = now(), is_used = true`,
 	} {
 		t.Run(assignments, func(t *testing.T) {
-			f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD used_at timestamptz; UPDATE bills SET wallet_id = 1 + id % 7;` +
+			f := startScenario(t, scenario{schema: billingSQL + `ALTER TABLE wallets ADD used_at timestamptz, ADD is_used bool; UPDATE bills SET wallet_id = 1 + id % 7;` +
 				formatRowTrigger("debit", "AFTER UPDATE ON bills", `UPDATE wallets SET `+assignments+` WHERE id = NEW.wallet_id;`)})
 			f.requireRestrictions(map[string]string{`UPDATE bills SET is_paid = true`: ""})
 		})

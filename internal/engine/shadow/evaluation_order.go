@@ -78,7 +78,7 @@ func hasSortedInput(statement *pg.Node) (isFound bool) {
 	return isFound
 }
 
-// concatenatesRows is true if UNION ALL supplies rows of statement, and no grouping follows it.
+// concatenatesRows is true if UNION ALL supplies rows of statement, and is neither grouped nor the right side of a LEFT JOIN.
 func concatenatesRows(statement *pg.Node) (isFound bool) {
 	commonTables := map[string][]*pg.Node{}
 	var visit func(node any) bool
@@ -93,6 +93,11 @@ func concatenatesRows(statement *pg.Node) (isFound bool) {
 		switch node := node.(type) {
 		case *pg.SubLink, *pg.WithClause:
 			return false
+		case *pg.JoinExpr:
+			if node.Jointype == pg.JoinType_JOIN_LEFT {
+				syntax.Walk(node.Larg, visit)
+				return false
+			}
 		case *pg.RangeVar:
 			queries := commonTables[node.Relname]
 			delete(commonTables, node.Relname)

@@ -134,6 +134,6 @@ SELECT json_build_object(
            UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM tree)
            UNION ALL SELECT tableoid, oid, tgqual::text FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM tree)) definitions (classid, objid, nodes)
        JOIN pg_depend USING (classid, objid)
-     WHERE refclassid = 'pg_operator'::regclass AND nodes ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) ' AND NOT pg_operator_is_visible(refobjid) LIMIT 1),
+     WHERE refclassid = 'pg_operator'::regclass AND nodes ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASEEXPR :casetype [0-9]+ :casecollid [0-9]+ :arg [{][A-Z]+|ROWCOMPAREEXPR) ' AND NOT pg_operator_is_visible(refobjid) LIMIT 1),
     (SELECT format('the name of its column %I is reserved', attname) FROM columns WHERE starts_with(attname, 'pgland_') LIMIT 1))
 )

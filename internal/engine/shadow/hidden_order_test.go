@@ -185,6 +185,7 @@ func TestIdentifiersInTheOrderOfConcatenatedRowsAreDeclined(t *testing.T) {
 		logSQL + unionSQL + ` ORDER BY 1`:                                                                                                           "",
 		logSQL + `SELECT id FROM (` + unionSQL + `) entries GROUP BY id`:                                                                            "",
 		logSQL + `SELECT id FROM items WHERE id IN (` + unionSQL + `)`:                                                                              "",
+		logSQL + `SELECT items.id FROM items LEFT JOIN (` + unionSQL + `) blocked ON blocked.id = items.id + 9 WHERE blocked.id IS NULL`:            "",
 		logSQL + `SELECT id * sign FROM items CROSS JOIN LATERAL (VALUES (1), (-1)) variants (sign)`:                                                "",
 		copySQL + incrementSQL + logSQL + `SELECT id FROM credits JOIN items ON id = item_id`:                                                       "lines of COPY",
 		copySQL + incrementSQL + logSQL + `SELECT item_id FROM credits`:                                                                             "",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -47,7 +48,8 @@ func TestSwapWaitsForADumpThatHasNoLocksYet(t *testing.T) {
 	for _, isInFence := range []bool{false, true} {
 		t.Run(fmt.Sprint("inside the fence: ", isInFence), func(t *testing.T) {
 			f := newFixture(t, "")
-			startDump := func() { beginBareSnapshot(t, f.AppURL+"&application_name=pg_dump") }
+			var dumps []*pgx.Conn
+			startDump := func() { dumps = append(dumps, beginBareSnapshot(t, f.AppURL+"&application_name=pg_dump")) }
 			if isInFence {
 				f.onFence = startDump
 			}
@@ -56,8 +58,17 @@ func TestSwapWaitsForADumpThatHasNoLocksYet(t *testing.T) {
 				startDump()
 			}
 			f.stager.Config.SnapshotTimeout = duration.Duration(100 * time.Millisecond)
-			refusal, _ := f.requireRefused(current, model.ReasonContention)
+			expectedRows := f.queryText(dumpRowsSQL)
+			_, err := f.finish(current)
+			var refusal *model.Refusal
+			require.ErrorAs(t, err, &refusal)
+			assert.Equal(t, model.ReasonContention, refusal.Reason)
 			assert.Contains(t, refusal.Message, "pg_dump")
+			assert.Equal(t, expectedRows, f.queryText(dumpRowsSQL))
+			for _, dump := range dumps {
+				require.NoError(t, dump.Close(t.Context())) // The cleanup waits for it too.
+			}
+			f.waitForCleanup()
 		})
 	}
 }

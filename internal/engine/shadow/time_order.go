@@ -81,7 +81,7 @@ func (t *table) mayComputeLaterTime(name string) bool {
 func (c timestampColumn) formatValue(alias, typeName string) string {
 	value := joinColumns(alias, []string{c.name})
 	if c.isParsed {
-		value = fmt.Sprintf(`pgland_shadow.parse_time(%s::pg_catalog.text, CURRENT_TIMESTAMP)`, value)
+		value = fmt.Sprintf(`pgland_shadow.parse_time(%s::pg_catalog.text COLLATE pg_catalog."C", CURRENT_TIMESTAMP)`, value)
 	}
 	return fmt.Sprintf(`CAST(%s AS %s)`, value, typeName)
 }
@@ -141,7 +141,9 @@ func (t *table) formatInvertedUpdates() formatter {
 			}
 		case !isWritten:
 			laterTimes = append(laterTimes, column.formatIsDuringStaging())
-			conditions = append(conditions, `(`+column.formatStagedTimeComparison("<=")+`) IS NOT TRUE`)
+			if !column.isParsed { // Any number of ten digits looks like an earlier time.
+				conditions = append(conditions, `(`+column.formatStagedTimeComparison("<=")+`) IS NOT TRUE`)
+			}
 		}
 	}
 	if len(stamps) == 0 || len(stamps)+len(laterTimes) < 2 {

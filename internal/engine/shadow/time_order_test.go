@@ -73,7 +73,12 @@ func TestStagedTimeIsNotStoredBesideALaterTimeOfItsRow(t *testing.T) {
 			raiseSQL + `; INSERT INTO periods SELECT id, signed_at, now() FROM plans JOIN contracts USING (id)`,
 			`SELECT pg_sleep(1); UPDATE contracts SET signed_at = clock_timestamp() WHERE id = 7`, "later than the start of staging",
 		},
-		"number that is no time": {formatHistory(`valid_count bigint, sent_at bigint`, `NEW.price, extract(epoch FROM now())`), raiseSQL, updateSQL, ""},
+		"case-insensitive text": {
+			`CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false); ALTER TABLE plans ADD assigned_to text COLLATE caseless DEFAULT 'ada';`,
+			endSQL, updateSQL, "",
+		},
+		"end of a new row with a phone number": {`ALTER TABLE plans ADD sent_to bigint DEFAULT 1555000000;`, endSQL, insertSQL, "later than the start of staging"},
+		"number that is no time":               {formatHistory(`valid_count bigint, sent_at bigint`, `NEW.price, extract(epoch FROM now())`), raiseSQL, updateSQL, ""},
 		"computed start": {
 			formatHistory(`valid_from timestamptz, valid_to timestamptz`, `OLD.updated_at + '1 microsecond', now()`), raiseSQL, updateSQL, "later than the start of staging",
 		},

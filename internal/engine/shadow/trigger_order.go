@@ -69,7 +69,7 @@ func (p *planner) addCallGuards(ctx context.Context, actions []triggerAction) er
 
 // listCallGuards returns queries for the rows that meet neither rule. All of updates have one target.
 func (p *planner) listCallGuards(ctx context.Context, updates []triggerAction) (queries []string, err error) {
-	areCounters := true
+	areCounters := len(updates) == 1 || !slices.ContainsFunc(updates, func(action triggerAction) bool { return action.AssignsConstant })
 	for index := 0; areCounters && index < len(updates); index++ {
 		areCounters, err = p.isCounter(ctx, updates[index])
 		if err != nil {

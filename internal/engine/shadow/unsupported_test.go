@@ -104,6 +104,7 @@ func TestDefinitionThatCannotNameItsOperatorIsDeclined(t *testing.T) {
 		"IS DISTINCT FROM": {`CREATE INDEX ON items (id) WHERE note IS DISTINCT FROM 'N7';`, indexError},
 		"CASE":             {`CREATE INDEX ON items ((CASE note WHEN 'N7' THEN 1 END));`, indexError},
 		"plain comparison": {`CREATE INDEX ON items (note) WHERE note <> 'N7';`, ""},
+		"list of varchar":  {`ALTER TABLE items ADD state varchar(9); CREATE INDEX ON items (id) WHERE note <> '' AND state IN ('a', 'b');`, ""},
 		"built-in type":    {`CREATE INDEX ON items (note, NULLIF(value, 7));`, ""},
 		"trigger condition": {
 			`CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';

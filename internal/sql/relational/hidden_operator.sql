@@ -4,4 +4,4 @@ SELECT EXISTS (
   SELECT FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_depend ON classid OPERATOR(pg_catalog.=) r.tableoid AND objid OPERATOR(pg_catalog.=) r.oid
   WHERE ev_class OPERATOR(pg_catalog.=) $1::pg_catalog.oid AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_operator'::pg_catalog.regclass
     AND NOT pg_catalog.pg_operator_is_visible(refobjid)
-    AND ev_action::pg_catalog.text OPERATOR(pg_catalog.~) '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) |:usingClause [(]')
+    AND ev_action::pg_catalog.text OPERATOR(pg_catalog.~) '[{](NULLIFEXPR|DISTINCTEXPR|CASEEXPR :casetype [0-9]+ :casecollid [0-9]+ :arg [{][A-Z]+|ROWCOMPAREEXPR) |:usingClause [(]')

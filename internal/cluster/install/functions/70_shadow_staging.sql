@@ -92,7 +92,10 @@ BEGIN
      FROM pg_attribute assigned, pg_attribute generated JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
      WHERE assigned.attrelid = target AND generated.attrelid = target AND generated.attgenerated = 's' AND (pg_basetype(generated.atttypid) <> generated.atttypid OR EXISTS (
          SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid
-           AND (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) OR refclassid = 'pg_type'::regclass AND pg_basetype(refobjid) <> refobjid)))
+           AND (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) OR refclassid = 'pg_type'::regclass AND pg_basetype(refobjid) <> refobjid)
+           -- PostgreSQL has bound such a body, and it uses only built-in objects.
+           AND NOT EXISTS (SELECT FROM pg_proc p WHERE p.tableoid = refclassid AND p.oid = refobjid AND prosqlbody IS NOT NULL AND NOT EXISTS (
+             SELECT FROM pg_depend used WHERE used.classid = p.tableoid AND used.objid = p.oid AND used.refclassid <> 'pg_namespace'::regclass))))
        AND assigned.attname = pgland_shadow.choose_assigned_column(target) AND EXISTS (
          SELECT FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, target, assigned.attnum)) LIMIT 1),
     (SELECT 'it has had 1600 columns, and a swap needs one more' WHERE pgland_shadow.get_marker_number(target) > 1600),
@@ -101,7 +104,7 @@ BEGIN
      WHERE indexrelid = ANY (own_indexes) AND NOT indisvalid AND (indisunique OR indisexclusion) LIMIT 1),
     -- create_index parses the definition again under this search path, and these expressions cannot name their operator's schema.
     (SELECT format('index %s has NULLIF, IS DISTINCT FROM, CASE ... WHEN or a row comparison, and an operator outside pg_catalog', indexrelid::regclass) FROM pg_index
-     WHERE indexrelid = ANY (own_indexes) AND concat(indexprs, indpred) ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASETESTEXPR|ROWCOMPAREEXPR) ' AND EXISTS (
+     WHERE indexrelid = ANY (own_indexes) AND concat(indexprs, indpred) ~ '[{](NULLIFEXPR|DISTINCTEXPR|CASEEXPR :casetype [0-9]+ :casecollid [0-9]+ :arg [{][A-Z]+|ROWCOMPAREEXPR) ' AND EXISTS (
        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = 'pg_operator'::regclass) LIMIT 1),
     -- PostgreSQL builds an index under this search path too. A name that is not found fails that, unless the function handles
     -- the error, or a type with an implicit cast gets the operator of a built-in one.

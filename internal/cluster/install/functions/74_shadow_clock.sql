@@ -52,6 +52,7 @@ BEGIN
   ELSIF value ~ '^[1-9][0-9]{9}([0-9]{3}){0,2}([.][0-9]{1,20})?$' THEN
     unit_seconds := 0.1 ^ (length(split_part(value, '.', 1)) - 10);
     seconds := value::numeric * unit_seconds;
+    unit_seconds := CASE WHEN seconds % 1 = 0 THEN 1 WHEN seconds % 0.001 = 0 THEN 0.001 ELSE unit_seconds END;
   END IF;
   RETURN CASE WHEN abs(seconds - extract(epoch FROM staged_at)) < greatest(unit_seconds * 0.1 ^ least(coalesce(length(substring(value FROM '[.]([0-9]+)')), 0), 6), 0.000001)
     THEN staged_at ELSE to_timestamp(seconds) END;
@@ -63,7 +64,9 @@ CREATE OR REPLACE FUNCTION pgland_shadow.has_inverted_period(document text, stag
 RETURNS boolean LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   pending jsonb[];
+  container_index integer := 0;
   container jsonb;
+  child jsonb;
 BEGIN
   -- Most documents lack the staged time, as text and as a truncated or rounded number.
   IF strpos(document, to_char(staged_at, ':SS')) + strpos(document, left(extract(epoch FROM staged_at)::text, 10)) + strpos(document, round(extract(epoch FROM staged_at))::text) = 0
@@ -72,12 +75,15 @@ BEGIN
     RETURN false;
   END IF;
   pending := ARRAY[document::jsonb];
-  WHILE pending <> '{}' LOOP
-    container := CASE jsonb_typeof(pending[1]) WHEN 'object' THEN pending[1] - copied_keys
-      WHEN 'array' THEN (SELECT jsonb_object_agg(position, value) FROM jsonb_array_elements(pending[1]) WITH ORDINALITY elements (value, position)) END;
-    pending := pending[2:];
+  WHILE container_index < cardinality(pending) LOOP
+    container_index := container_index + 1;
+    container := pending[container_index];
+    container := CASE jsonb_typeof(container) WHEN 'object' THEN container - copied_keys
+      WHEN 'array' THEN (SELECT jsonb_object_agg(position, value) FROM jsonb_array_elements(container) WITH ORDINALITY elements (value, position)) END;
     CONTINUE WHEN (container <> '{}') IS NOT TRUE;
-    pending := pending || ARRAY(SELECT value FROM jsonb_each(container) WHERE jsonb_typeof(value) IN ('object', 'array'));
+    FOR child IN SELECT value FROM jsonb_each(container) WHERE jsonb_typeof(value) IN ('object', 'array') LOOP
+      pending := array_append(pending, child);
+    END LOOP;
     IF (SELECT bool_or(stored_at = staged_at AND lower(replace(key, '_', '')) <> ALL (log_keys))
           AND bool_or(CASE WHEN stored_at > staged_at AND stored_at <= clock_timestamp() THEN NOT allows_deadlines OR extract(epoch FROM stored_at - staged_at) % 1 <> 0 END)
         FROM (SELECT key, CASE WHEN value LIKE '__________%' THEN pgland_shadow.parse_time(value, staged_at) END FROM jsonb_each_text(container) OFFSET 0) times (key, stored_at))

@@ -41,8 +41,10 @@ type Action struct {
 	// AssignedFieldNames are the fields that the SET clause of an UPDATE reads.
 	AssignedFieldNames []string
 	// Amounts has the terms that an UPDATE adds to or subtracts from each column. They read only fields.
-	// It is nil unless each assignment is such a sum, or is now().
+	// It is nil unless each assignment is such a sum, now() or a constant.
 	Amounts map[string][]*pg.Node
+	// AssignsConstant is true for the last of those, which another UPDATE can replace.
+	AssignsConstant bool
 
 	node *pg.Node
 }
@@ -232,6 +234,7 @@ func (t *Trigger) newAction(name, sql string) (*Action, error) {
 	action.ReadTables = tables[1:]
 	action.IsUpdateByKey = update != nil && action.readsOnly(update.WhereClause, action.Target.Key)
 	action.Amounts = action.findAmounts(update.GetTargetList())
+	action.AssignsConstant = slices.ContainsFunc(update.GetTargetList(), func(node *pg.Node) bool { return node.GetResTarget().Val.GetAConst() != nil })
 	for number := range action.Fields {
 		isAssigned := syntax.Contains(&pg.List{Items: update.GetTargetList()}, func(node any) bool {
 			column, _ := node.(*pg.ColumnRef)
@@ -250,7 +253,7 @@ func (a *Action) findAmounts(assignments []*pg.Node) map[string][]*pg.Node {
 	for _, node := range assignments {
 		assignment := node.GetResTarget()
 		_, functionName := syntax.SplitName(assignment.Val.GetFuncCall().GetFuncname())
-		if functionName == "now" || assignment.Val.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP {
+		if assignment.Val.GetAConst() != nil || functionName == "now" || assignment.Val.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP {
 			continue
 		}
 		terms, isSum := a.listTerms(assignment.Val, assignment.Name)
