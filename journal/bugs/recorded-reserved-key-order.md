@@ -11,7 +11,7 @@ Found by an independent model tester.
 
 Failed attempt: requiring that the code names the key's column. A second tester passed that by an alias, by `>= ALL`, and by a copy of the key in another table.
 
-Failed attempt: exempting reads, whose results are asserted, and inequalities with a constant. A third tester used the returned key as that constant: `UPDATE prices SET is_current = false WHERE id < :id` left two current prices. Reads now count, and so does any constant with a digit outside a stored function. A read's own `ORDER BY` is exempt if it has no limit, or selects one reserved key, as an ORM's lookup does.
+Failed attempt: exempting reads, whose results are asserted, and inequalities with a constant. A third tester used the returned key as that constant: `UPDATE prices SET is_current = false WHERE id < :id` left two current prices. Reads now count, and so does any constant with a digit outside a stored function. A read's own `ORDER BY` is exempt if it has no limit, or selects one reserved key, as an ORM's lookup does. A fourth tester showed that this refused `amount > 0`, so a one-table statement's conjunct is exempt if neither its column nor its constant is a reserved key.
 
 Rejected: that assertion after every lock. An ORM's `select_for_update` and `create` would then never land on a busy table. A [later fix](poller-misses-reserved-key.md) asserts it for every reserved key, unless a flag waives that.
 

@@ -31,6 +31,7 @@ func TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest(t *testing.T) {
 		"the returned key":              addCart + `UPDATE carts SET total = 0 WHERE id < :id;`,
 		"a read below the returned key": addCart + `SELECT count(*) FROM carts WHERE id < :id \gset` + "\n" + `UPDATE carts SET total = :count WHERE id = :id;`,
 		"a read of the first rows":      addCart + `SELECT id FROM carts ORDER BY id LIMIT 1;`,
+		"a copy of the returned key":    addCart + `INSERT INTO gifts VALUES (:id); DELETE FROM gifts WHERE cart_id > :id;`,
 		"a trigger":                     `INSERT INTO postings (amount) VALUES (100) RETURNING id;`,
 	} {
 		f.run(name+" after a customer's insert", func(_ *testing.T, b *testBranch) {
@@ -44,6 +45,7 @@ func TestWriteThatOrdersByAReservedKeyRequiresItToBeTheHighest(t *testing.T) {
 	}
 	f.run("writes that use no order of the key", func(t *testing.T, b *testBranch) {
 		b.runPsql(addCart + `INSERT INTO gifts VALUES (:id); UPDATE carts SET total = 1 WHERE id = :id AND buyer > '';
+			SELECT buyer FROM carts WHERE id = :id AND total > 0; UPDATE carts SET total = 2 WHERE total BETWEEN -2 AND -1;
 			SELECT buyer FROM carts WHERE id = :id ORDER BY id LIMIT 1; SELECT cart_id FROM gifts WHERE cart_id = :id ORDER BY 1;`)
 		require.Equal(t, model.StateLanded, b.runAfter(customerSQL, unordered).State)
 	})

@@ -62,7 +62,8 @@ func BuildDraft(entries []*Entry, schema *Schema, options model.DraftOptions) (d
 		draws:            drawHistory{lastConnections: map[Column]int64{}, hasDrawn: map[int64]map[Column]bool{}},
 		computedSettings: newComputedSettings(entries), clocks: newClockHistory(),
 		generated: &generatedValues{
-			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{}, lastDrawingEntries: map[uint32]*Entry{},
+			schema: schema, times: map[string]bool{}, stableValues: map[columnValue]bool{}, lastPinNumbers: map[Column]int{},
+			pinnedTexts: map[string]bool{}, lastDrawingEntries: map[uint32]*Entry{},
 		},
 	}
 	b.parseOptions(len(entries))

@@ -43,6 +43,7 @@ type generatedValues struct {
 
 	// lastPinNumbers has the last statement that pins a value of each column.
 	lastPinNumbers map[Column]int
+	pinnedTexts    map[string]bool
 	firstPins      []firstPin
 	// orderedColumns are those with a pinned value of uuidv7.
 	orderedColumns []*columnDefinition

@@ -16,6 +16,11 @@ func (g *generatedValues) locatePins(writes []*Entry) {
 	for _, entry := range writes {
 		for _, pinned := range g.listPins(entry, parseEntry(entry).GetInsertStmt()) {
 			g.lastPinNumbers[pinned.column.Column] = entry.Number
+			for _, value := range pinned.values {
+				if value != nil {
+					g.pinnedTexts[*value] = true
+				}
+			}
 			if pinned.hasAscendingKeys() && !slices.ContainsFunc(g.firstPins, func(first firstPin) bool { return first.column == pinned.column }) {
 				g.firstPins = append(g.firstPins, firstPin{entry, pinned.column, pinned.getFirstKey()})
 			}

@@ -70,9 +70,46 @@ func (b *builder) analyzeStatements(entries []*Entry) (analyzed []analyzedStatem
 		if query := root.GetSelectStmt(); query != nil && !entry.IsWrite && !b.generated.selectsRowsByOrder(query) {
 			query.SortClause = nil // The file asserts the order of the result.
 		}
+		b.generated.removeValueBounds(root)
 		analyzed = append(analyzed, analyzedStatement{entry.Number, b.generated.schema.findClockUseOfTree(entry, root)})
 	}
 	return analyzed
+}
+
+// removeValueBounds removes the constant from each condition such as amount > 0, if root has one table.
+// The column must not be or reference a pinned one, and the constant must not be a pinned value.
+func (g *generatedValues) removeValueBounds(root *pg.Node) {
+	var relation *pg.RangeVar
+	var condition *pg.Node
+	switch statement := syntax.Unwrap(root).(type) {
+	case *pg.SelectStmt:
+		if len(statement.FromClause) == 1 && statement.WithClause == nil {
+			relation, condition = statement.FromClause[0].GetRangeVar(), statement.WhereClause
+		}
+	case *pg.UpdateStmt:
+		if statement.FromClause == nil {
+			relation, condition = statement.Relation, statement.WhereClause
+		}
+	case *pg.DeleteStmt:
+		if statement.UsingClause == nil {
+			relation, condition = statement.Relation, statement.WhereClause
+		}
+	}
+	for _, conjunct := range syntax.ListConjuncts(condition) {
+		comparison := conjunct.GetAExpr()
+		_, name := syntax.SplitName(comparison.GetLexpr().GetColumnRef().GetFields())
+		column := g.schema.findTable(relation).findColumn(name)
+		if column == nil || relation.GetAlias().GetColnames() != nil || countVariableOperands(false, comparison.Rexpr) > 0 ||
+			g.lastPinNumbers[g.schema.getOrigin(column).Column] > 0 || g.lastPinNumbers[column.Column] > 0 {
+			continue
+		}
+		if !syntax.Contains(comparison.Rexpr, func(node any) bool {
+			constant, isConstant := node.(*pg.A_Const)
+			return isConstant && g.pinnedTexts[formatConstant(constant)]
+		}) {
+			comparison.Rexpr = nil
+		}
+	}
 }
 
 // selectsRowsByOrder reports whether the ORDER BY of query can decide which of several keys it returns.
