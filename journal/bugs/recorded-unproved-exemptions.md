@@ -17,7 +17,7 @@ Failed attempt: taking each reference to a stored time for a use, and only some 
 
 The analysis of the clock follows functions, triggers, defaults, views, rules, policies and cascades by name, and takes dynamic SQL for anything. It does not follow user-defined operators, casts and aggregates, or a comparison of whole rows.
 
-Exemptions that stay: notices, an error's detail, catalog queries, the success of a rolled-back insert of constants, and what the flags name.
+Exemptions that stay: notices, an error's detail, catalog queries, the success of [some rolled-back inserts](recorded-rolled-back-insert-success.md) of constants, and what the flags name.
 
 **Cost.** A verification query at the end is asserted, so it can refuse the file, and needs a flag if it returns a generated value. So does a last `RETURNING created_at`. The rate of these refusals was not measured.
 

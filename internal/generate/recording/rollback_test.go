@@ -65,6 +65,15 @@ func TestRolledBackWrites(t *testing.T) {
 		b.land()
 		assert.Equal(t, "existed", f.queryText(t, `SELECT note FROM accounts WHERE id = 5`))
 	})
+	f.run("the success of an insert is asserted", func(t *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN; INSERT INTO accounts VALUES (400, 0); ROLLBACK; UPDATE accounts SET note = '400 is free' WHERE id = 8;`)
+		require.Equal(t, model.StateRefused, b.runAfter(`INSERT INTO accounts VALUES (400, 0)`).State)
+	})
+	f.run("a repeated insert is rolled back", func(t *testing.T, b *testBranch) {
+		b.runPsql(`BEGIN; INSERT INTO accounts VALUES (401, 0); ROLLBACK; INSERT INTO accounts VALUES (401, 1);`)
+		b.land()
+		assert.Equal(t, "1", f.queryText(t, `SELECT balance FROM accounts WHERE id = 401`))
+	})
 	const debit = `BEGIN; UPDATE accounts SET balance = balance - 50 WHERE id = 6 AND balance >= 50; ROLLBACK; UPDATE accounts SET note = 'solvent' WHERE id = 7;`
 	f.run("a repeated write is rolled back", func(t *testing.T, b *testBranch) {
 		b.runPsql(debit)
@@ -75,4 +84,13 @@ func TestRolledBackWrites(t *testing.T) {
 		b.runPsql(debit)
 		b.requireStaleRead(`UPDATE accounts SET balance = 0 WHERE id = 6`, "the row count was 1 and is now 0")
 	})
+}
+
+// This is expected to fail: the file does not repeat an insert that draws from a sequence.
+func TestSuccessOfARolledBackInsertWithASerialKeyIsAsserted(t *testing.T) {
+	t.Parallel()
+	b := newFixture(t).createBranch(t)
+	b.runPsql(`BEGIN; INSERT INTO orders (account_id) VALUES (2); ROLLBACK; UPDATE accounts SET note = '2 can order' WHERE id = 1;`)
+	require.Equal(t, model.StateLanded, b.runAfter(`DELETE FROM accounts WHERE id = 2`).State)
+	t.Skip("expected failure: the file landed although the insert would now fail")
 }

@@ -47,7 +47,7 @@ func formatStaleFailure(entry *Entry, condition, difference string) string {
 		"If no write depends on that error, run `pgland branch propose` with --unasserted %[2]d.';\n  END IF;", condition, entry.Number, difference)
 }
 
-// needsRolledBackAssertion reports whether the row count of entry, a write that was rolled back, depends on
+// needsRolledBackAssertion reports whether the file repeats entry, a write that was rolled back, because its response depends on
 // the data. It returns an error if the file cannot assert entry's response.
 func (s *Schema) needsRolledBackAssertion(entry *Entry, root *pg.Node) (bool, error) {
 	switch {
@@ -56,7 +56,8 @@ func (s *Schema) needsRolledBackAssertion(entry *Entry, root *pg.Node) (bool, er
 	case entry.canTestData():
 		return false, errors.New("it was rolled back, so its response cannot be asserted; commit it, or " + dryRunRemedy)
 	case !s.hasVariableRowCount(root):
-		return false, nil
+		// An insert's success shows that its key is free. Repeating one that draws from a sequence would change later keys and currval.
+		return root.GetInsertStmt() != nil && entry.RowCount == 1 && !entry.FollowsRolledBackWrite && entry.Result == nil && len(entry.Draws) == 0, nil
 	case entry.FollowsRolledBackWrite:
 		return false, errRolledBackRead
 	case entry.RowCount > 1: // The landing would lock all those rows.
