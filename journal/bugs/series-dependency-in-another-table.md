@@ -14,7 +14,7 @@
 
 ## Tables without the key, and columns that the role can read
 
-Reading the code found two more cases. A table from which the file deletes through a third one was not examined. Its join columns now stand for the key, and since their order is unknown, any dependency between rows with different ones is refused.
+Reading the code found two more cases. A table from which the file deletes through a third one was not examined. Its join columns now stand for the key, and since their order is unknown, a dependency between two of its rows with different ones is refused. The first fix also refused each dependency on another table, and so the purge of a tenant whose items reference it, as an independent model tester found. Those stay unexamined.
 That also refuses a valid file whose two rows belong to one key through different rows of the third table. The search by index needed `SELECT` on the whole table, and now tries each index by itself.
 Under row security it still cannot run. Refusing each change of an indexed column there would refuse every soft delete, and was not built.
 

@@ -14,3 +14,9 @@
 
 Reading the code showed that this rule did not apply if `list_id` was a `uuid` or a text. It now applies within each list, so it stops a series only if that list has one of its bounds. Pairing the keys of different lists would stop it at each replacement of an order's rows.
 `TestReorderedListWithARandomKeyStopsASeriesOnlyAtItsBound` in internal/engine/series shows it.
+
+## A move onto a deleted key
+
+An independent model tester deleted a remaining key, and moved a landed row there in the same transaction. That key counted as unchanged, because it was the only one that was deleted and inserted again.
+Each deleted key is now paired with each inserted one, without any count. A transaction that replaces one row and deletes another across the bound also stops the series.
+`TestSeriesStopsAtARowThatMovesOntoAKeyWhichItsTransactionDeletes` in internal/engine/series shows it.

@@ -43,10 +43,10 @@ type MoveSource struct {
 	KeySource
 	// LastOID, for a partitioned table, is the greatest OID of any known table. A later one can be a new partition.
 	LastOID uint32
-	// CanReplaceKey, if not nil, selects the inserted keys that count as moved if their transaction deletes another key.
+	// CanReplaceKey, if not nil, selects the keys that count as moved if their transaction deletes one and inserts another.
 	CanReplaceKey func(key []string) bool
 	// IsListPosition replaces CanReplaceKey for a key of several columns, whose last one is a position in a list.
-	// Keys of one list then count as moved if their transaction deletes and inserts several of them.
+	// Keys of one list then count as moved if their transaction deletes one of them and inserts it again.
 	IsListPosition bool
 	// Identity, if set, names a unique key in the replica identity. Each write that adds or removes a value of it is a [RowChange].
 	Identity []string
@@ -386,44 +386,43 @@ func (w *tableWatch) addReplacedKeys() {
 	if len(deletedKeys) == 0 || len(insertedKeys) == 0 {
 		return
 	}
-	netCounts := map[string]int{}
-	for _, key := range deletedKeys {
-		netCounts[strings.Join(key, "\x00")]--
-	}
-	for _, key := range insertedKeys {
-		netCounts[strings.Join(key, "\x00")]++
-	}
-	// Rows can also exchange their keys, as when a list is deleted and inserted in another order.
-	firstReusedKeys := map[string][]string{}
-	for _, key := range insertedKeys {
-		if key == nil || netCounts[strings.Join(key, "\x00")] != 0 || w.source.CanReplaceKey != nil && !w.source.CanReplaceKey(key) {
+	deletedByList := w.groupKeysByList(deletedKeys)
+	for list, inserted := range w.groupKeysByList(insertedKeys) {
+		deleted := deletedByList[list]
+		if len(deleted) == 0 || w.source.IsListPosition && !hasCommonKey(deleted, inserted) {
 			continue
 		}
-		list := ""
-		if w.source.IsListPosition {
-			list = strings.Join(key[:len(key)-1], "\x00")
+		for _, key := range deleted {
+			w.addMove(key, inserted[0])
 		}
-		if firstReusedKeys[list] == nil {
-			firstReusedKeys[list] = key
+		for _, key := range inserted[1:] {
+			w.addMove(deleted[0], key)
 		}
-		w.addMove(firstReusedKeys[list], key)
 	}
-	if w.source.CanReplaceKey == nil {
-		return
+}
+
+// groupKeysByList returns those of keys that can be part of a move. Without IsListPosition, all are in one list.
+func (w *tableWatch) groupKeysByList(keys [][]string) map[string][][]string {
+	lists := map[string][][]string{}
+	for _, key := range keys {
+		switch {
+		case key == nil:
+		case w.source.IsListPosition:
+			list := strings.Join(key[:len(key)-1], "\x00")
+			lists[list] = append(lists[list], key)
+		case w.source.CanReplaceKey != nil && w.source.CanReplaceKey(key):
+			lists[""] = append(lists[""], key)
+		}
 	}
-	deletedKeys = slices.DeleteFunc(deletedKeys, func(key []string) bool { return key == nil || netCounts[strings.Join(key, "\x00")] >= 0 })
-	insertedKeys = slices.DeleteFunc(insertedKeys, func(key []string) bool {
-		return key == nil || netCounts[strings.Join(key, "\x00")] <= 0 || !w.source.CanReplaceKey(key)
-	})
-	if len(deletedKeys) == 0 || len(insertedKeys) == 0 {
-		return
+	return lists
+}
+
+func hasCommonKey(left, right [][]string) bool {
+	isLeft := map[string]bool{}
+	for _, key := range left {
+		isLeft[strings.Join(key, "\x00")] = true
 	}
-	for _, key := range deletedKeys {
-		w.addMove(key, insertedKeys[0])
-	}
-	for _, key := range insertedKeys[1:] {
-		w.addMove(deletedKeys[0], key)
-	}
+	return slices.ContainsFunc(right, func(key []string) bool { return isLeft[strings.Join(key, "\x00")] })
 }
 
 func (w *tableWatch) readKey(relation *changefeed.Relation, tuple changefeed.Tuple, oldKey []string) []string {

@@ -43,3 +43,24 @@ func TestSeriesStopsAtARowThatALaterTransactionInsertsUnderAnotherKey(t *testing
 	}
 	requireDrift(t, err)
 }
+
+func TestSeriesStopsAtARowThatMovesOntoAKeyWhichItsTransactionDeletes(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, formatKeyFunction("int")+itemsSchemaSQL)
+	for _, sql := range []string{
+		`DELETE FROM items WHERE id IN (1, 8); INSERT INTO items VALUES (8, 1)`,
+		`DELETE FROM items WHERE id = 8; INSERT INTO items VALUES (0), (8)`,
+	} {
+		for _, hasLeader := range []bool{true, false} {
+			f.commit(resetItemsSQL)
+			f.startSeries(creditItemsSource)
+			require.NoError(t, f.landPart(3))
+			if hasLeader {
+				f.commit(sql)
+				requireDrift(t, f.landPart(9), sql)
+			} else {
+				requireDrift(t, f.replaceLeader(sql), sql)
+			}
+		}
+	}
+}

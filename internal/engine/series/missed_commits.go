@@ -100,8 +100,8 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 		var transactionIDs []int64
 		for key, written := range counter.counts {
 			// A parent map follows a row that is deleted and inserted again.
-			hasReplacement := definition.Kind == listKeys &&
-				(written.hasTruncation || written.reinsertCount > 1 || mayDiffer && min(written.insertCount, written.deleteCount) > 0)
+			hasReusedKey := written.reinsertCount > 0 && max(written.insertCount, written.deleteCount) > 1
+			hasReplacement := definition.Kind == listKeys && (written.hasTruncation || hasReusedKey || mayDiffer && min(written.insertCount, written.deleteCount) > 0)
 			if key.table == definition.Table && (written.hasKeyUpdate || hasReplacement) {
 				transactionIDs = append(transactionIDs, stored.widenID(key.transactionID))
 			}

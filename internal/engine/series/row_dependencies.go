@@ -45,7 +45,7 @@ type rowDependency struct {
 	dependent    valueChange
 	prerequisite valueChange
 	constraint   string
-	// isIndirect is true if the rows of one of its tables have join columns instead of the key. Only two rows of that table with equal ones share a part.
+	// isIndirect is true if its only table has join columns instead of the key. Two rows with equal ones share a part.
 	isIndirect bool
 	// dependentKeys and prerequisiteKeys have the keys of those writes' rows, by value.
 	dependentKeys    map[string][][]string
@@ -56,7 +56,7 @@ type rowDependency struct {
 func (d *Division) listRowDependencies(keyColumns map[uint32][]string, indirectOIDs []uint32) (dependencies []*rowDependency) {
 	addDependency := func(dependent, prerequisite valueChange, kind string, table *catalog.Table, columns []string) {
 		dependencies = append(dependencies, &rowDependency{
-			isIndirect: slices.Contains(indirectOIDs, dependent.rootOID) || slices.Contains(indirectOIDs, prerequisite.rootOID),
+			isIndirect: slices.Contains(indirectOIDs, table.OID),
 			dependent:  dependent, prerequisite: prerequisite, constraint: fmt.Sprintf("%s (%s) of %s", kind, strings.Join(columns, ", "), table.QualifiedName),
 			dependentKeys: map[string][][]string{}, prerequisiteKeys: map[string][][]string{},
 		})
@@ -77,10 +77,9 @@ func (d *Division) listRowDependencies(keyColumns map[uint32][]string, indirectO
 			if referenced == nil || keyColumns[referenced.OID] == nil {
 				continue
 			}
-			isIndirect := slices.Contains(indirectOIDs, oid)
-			isSamePart := isIndirect && referenced.OID != oid && sliceset.ContainsAll(keyColumns[oid], reference.Columns) ||
-				!isIndirect && !slices.Contains(indirectOIDs, referenced.OID) && joinsEqualKeys(reference, keyColumns[oid], keyColumns[referenced.OID])
-			if isSamePart {
+			// Join columns cannot be compared with the key, or with those of another table.
+			isUnknown := referenced.OID != oid && (slices.Contains(indirectOIDs, oid) || slices.Contains(indirectOIDs, referenced.OID))
+			if isUnknown || joinsEqualKeys(reference, keyColumns[oid], keyColumns[referenced.OID]) {
 				continue
 			}
 			addDependency(valueChange{referenced.OID, reference.ReferencedColumns, false}, valueChange{oid, reference.Columns, false}, "foreign key", table, reference.Columns)
@@ -160,7 +159,7 @@ func (r *rowDependency) crossesParts(order keyOrder) bool {
 		for _, prerequisiteKey := range r.prerequisiteKeys[value] {
 			isBefore := func(dependentKey []string) bool {
 				if r.isIndirect {
-					return r.dependent.rootOID != r.prerequisite.rootOID || !slices.Equal(dependentKey, prerequisiteKey)
+					return !slices.Equal(dependentKey, prerequisiteKey)
 				}
 				result, isKnown := order.compareKeys(dependentKey, prerequisiteKey)
 				return !isKnown || result < 0

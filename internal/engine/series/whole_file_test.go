@@ -184,6 +184,17 @@ func TestRehearsalFindsADependencyInATableWithoutTheKey(t *testing.T) {
 	assert.NoError(t, rehearseSource(t, database, fmt.Sprintf(source, 900)))
 }
 
+// Each item references the tenant of its order.
+func TestRehearsalAcceptsAReferenceToTheBatchTableFromATableWithoutTheKey(t *testing.T) {
+	t.Parallel()
+	database := installtest.NewDatabase(t, `CREATE TABLE tenants (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY, tenant_id int REFERENCES tenants);
+		CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders, tenant_id int REFERENCES tenants);
+		INSERT INTO tenants SELECT generate_series(1, 50); INSERT INTO orders SELECT id, id FROM tenants; INSERT INTO items SELECT id, id, id FROM tenants`)
+	require.NoError(t, rehearseSource(t, database, `-- pgland:batch tenants
+		DELETE FROM items USING orders o, tenants t WHERE order_id = o.id AND o.tenant_id = t.id;
+		DELETE FROM orders USING tenants t WHERE tenant_id = t.id; DELETE FROM tenants`))
+}
+
 // A part that ends at key 1000 would violate the constraint.
 const (
 	excludedSeatsSQL = `CREATE TABLE seats (id int PRIMARY KEY, code int, secret int, EXCLUDE (abs(secret) WITH =), EXCLUDE (abs(code) WITH =) DEFERRABLE);
