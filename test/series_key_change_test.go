@@ -92,7 +92,7 @@ func TestSeriesStopsAtKeysThatAreExchangedWithoutALeader(t *testing.T) {
 func TestSeriesExaminesTheMissedCommitsAfterAFailover(t *testing.T) {
 	t.Parallel()
 	for customerSQL, expectedReason := range map[string]model.Reason{
-		`DELETE FROM wallets WHERE id = 3000; COMMIT; INSERT INTO wallets VALUES (3001); COMMIT; UPDATE wallets SET status = 'open'`:     "",
+		`INSERT INTO wallets VALUES (3001); COMMIT; UPDATE wallets SET status = 'open'`:                                                  "",
 		`UPDATE wallets SET id = 0 WHERE id = 20; UPDATE wallets SET id = 20 WHERE id = 3000; UPDATE wallets SET id = 3000 WHERE id = 0`: model.ReasonDrift,
 	} {
 		t.Run(string(expectedReason), func(t *testing.T) {

@@ -115,6 +115,9 @@ func TestBlocksLandWithoutAHarmfulGap(t *testing.T) {
 		{`BEGIN; ALTER TABLE plans RENAME price TO cost; CREATE VIEW all_plans AS SELECT * FROM plans; CREATE TABLE drafts (LIKE plans); COMMIT;`, 1},
 		{`BEGIN; ALTER TABLE plans RENAME cost TO fee; DROP INDEX plans_price_idx; CREATE INDEX plans_price_idx ON plans (fee); COMMIT;`, 2},
 		{"BEGIN; DROP TRIGGER fill_row ON accounts; COMMIT; BEGIN; UPDATE accounts SET balance = 0; COMMIT; " + newTriggerSQL, 2},
+		{`CREATE TABLE remarks (id int);`, 1},
+		{`BEGIN; CREATE OR REPLACE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO remarks VALUES (NEW.id); RETURN NEW; END';
+		  ALTER TABLE remarks RENAME TO earlier_remarks; CREATE TABLE remarks (id int); COMMIT;`, 1},
 	} {
 		require.Len(t, f.landMigration(test.sql), test.stepCount, test.sql)
 		runPsql(t, reference, test.sql)

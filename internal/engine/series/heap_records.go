@@ -98,9 +98,12 @@ type tableDeletions struct {
 	// transactionIDs is by the deleted identity. It is nil once it lacks one.
 	transactionIDs map[string]uint32
 	hasReusedKey   bool
+	hasDelete      bool
+	hasInsert      bool
 }
 
 func (d *tableDeletions) addDelete(transactionID uint32, identity []byte) {
+	d.hasDelete = true
 	if identity == nil || len(d.transactionIDs) >= maxDeletedIdentityCount {
 		d.transactionIDs = nil
 	}
@@ -111,6 +114,7 @@ func (d *tableDeletions) addDelete(transactionID uint32, identity []byte) {
 
 // addInsert takes a nil identity if that is not known.
 func (d *tableDeletions) addInsert(transactionID uint32, identity []byte) {
+	d.hasInsert = true
 	deleterID, isDeleted := d.transactionIDs[string(identity)]
 	d.hasReusedKey = d.hasReusedKey || d.transactionIDs == nil || isDeleted && deleterID != transactionID || identity == nil && len(d.transactionIDs) > 0
 }

@@ -85,7 +85,7 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 	if stored == nil || v.remaining.Upper == nil { // An earlier release has stored no position.
 		return v.requireEqualLists()
 	}
-	counter, err := countLoggedWrites(ctx, service, stored, present)
+	counter, err := countLoggedWrites(ctx, service, v.guard.log.GetSeriesID(), stored, present)
 	if errors.Is(err, wal.ErrUnreadable) {
 		return cmp.Or(v.requireEqualLists(), v.requireUnwrittenRows(ctx, stored, err))
 	} else if err != nil {
@@ -96,12 +96,14 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 	for _, definition := range v.lists.definitions {
 		hasDifference := slices.Contains(v.differingTables, definition.Table)
 		deletions := counter.deletionsByTable[definition.Table]
-		mayDiffer := hasDifference || deletions != nil && deletions.hasReusedKey
+		if deletions == nil {
+			deletions = &tableDeletions{}
+		}
 		var transactionIDs []int64
 		for key, written := range counter.counts {
 			// A parent map follows a row that is deleted and inserted again.
 			hasReusedKey := written.reinsertCount > 0 && max(written.insertCount, written.deleteCount) > 1
-			hasReplacement := definition.Kind == listKeys && (written.hasTruncation || hasReusedKey || mayDiffer && min(written.insertCount, written.deleteCount) > 0)
+			hasReplacement := definition.Kind == listKeys && (written.hasTruncation || hasReusedKey || deletions.hasReusedKey && min(written.insertCount, written.deleteCount) > 0)
 			if key.table == definition.Table && (written.hasKeyUpdate || hasReplacement) {
 				transactionIDs = append(transactionIDs, stored.widenID(key.transactionID))
 			}
@@ -110,7 +112,7 @@ func (v *verification) verifyMissedCommits(ctx context.Context, service *primary
 		switch {
 		case err != nil:
 			return err
-		case hasDifference && (hasCommit || hasOtherFiles):
+		case hasDifference && (hasCommit || hasOtherFiles || deletions.hasDelete && deletions.hasInsert):
 			return v.newDifferenceRefusal(definition.Table)
 		case hasCommit && definition.Kind == listUpdates:
 			return newInterruptionRefusal(v.remaining, "someone has meanwhile updated rows of "+definition.Table+", which pgland cannot identify")
@@ -132,8 +134,8 @@ func (v *verification) newDifferenceRefusal(table string) error {
 	return newInterruptionRefusal(v.remaining, "someone has meanwhile added or removed remaining keys of "+table+" in a way that can be a move")
 }
 
-// countLoggedWrites reads the WAL from stored up to the flush position.
-func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, present *feedPosition) (*writeCounter, error) {
+// countLoggedWrites reads the WAL from stored up to the flush position. It omits the landed parts of the series.
+func countLoggedWrites(ctx context.Context, service *primary.Pool, seriesID string, stored, present *feedPosition) (*writeCounter, error) {
 	if stored.SystemID != present.SystemID {
 		return nil, fmt.Errorf("%w: it is that of another cluster", wal.ErrUnreadable)
 	}
@@ -142,7 +144,15 @@ func countLoggedWrites(ctx context.Context, service *primary.Pool, stored, prese
 		return nil, err
 	}
 	config.RuntimeParams["application_name"] = "pgland_series_wal"
-	counter := newWriteCounter(slices.Concat(stored.Leaves, present.Leaves), stored.isJudged)
+	var partIDs []int64
+	err = service.QueryRow(ctx, `SELECT ARRAY(SELECT transaction_id::text::bigint FROM pgland.proposals JOIN pgland.verdicts ON proposal_id = id
+		WHERE series_id = $1 AND transaction_id::text::bigint >= $2)`, seriesID, stored.MinID).Scan(&partIDs)
+	if err != nil {
+		return nil, err
+	}
+	counter := newWriteCounter(slices.Concat(stored.Leaves, present.Leaves), func(transactionID uint32) bool {
+		return stored.isJudged(transactionID) || slices.Contains(partIDs, stored.widenID(transactionID))
+	})
 	return counter, wal.ScanRecords(ctx, &config.Config, stored.RestartLSN, counter.addRecord)
 }
 

@@ -46,7 +46,8 @@ func TestMissedCommitStopsASeriesOnlyIfItCanHaveMovedARow(t *testing.T) {
 				`SELECT FROM items FOR UPDATE; UPDATE items SET id = id, note = 'n', rank = 1`:                                                         false,
 				`UPDATE items SET note = repeat('n', 200), body = NULL, rank = 2`:                                                                      false,
 				`DELETE FROM items WHERE id = get_key(8); INSERT INTO items (id) VALUES (get_key(8))`:                                                  false,
-				`DELETE FROM items WHERE id IN (get_key(7), get_key(8)); COMMIT; INSERT INTO items (id) VALUES (get_key(20))`:                          false,
+				`DELETE FROM items WHERE id = get_key(8); COMMIT; INSERT INTO items (id) VALUES (get_key(0))`:                                          true,
+				`DELETE FROM items WHERE id IN (get_key(7), get_key(8))`:                                                                               false,
 			} {
 				f.commit(resetItemsSQL)
 				f.startSeries(creditItemsSource)

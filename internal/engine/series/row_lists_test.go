@@ -34,14 +34,16 @@ func TestListCoversEachRemainingKey(t *testing.T) {
 	require.NoError(t, f.landPart(500))
 	require.NoError(t, f.replaceLeader(`DELETE FROM items WHERE id <= 1001 AND tenant = 'tenant 0';
 		INSERT INTO items VALUES ('tenant 9', 1), ('a', 1); UPDATE items SET points = 2 WHERE id = 5000`))
-	// Each transaction replaces one row, which is harmless unless it adds or removes a remaining key.
-	const replaceSQL = `DELETE FROM items WHERE (tenant, id) = %s; INSERT INTO items VALUES %s`
+	require.NoError(t, f.guard.SaveFeedPosition(t.Context(), f.pool))
+	// Each delete and later insert is harmless unless it adds or removes a remaining key.
+	const replaceSQL = `DELETE FROM items WHERE (tenant, id) = %s; COMMIT; INSERT INTO items VALUES %s`
 	const landedKey = "('a', 1)"
 	for _, key := range []string{"('tenant 0', 1002)", "('tenant 2', 200000)", "('tenant 2', 200001)", "('tenant 3', 1)", "('tenant 4', 450000)"} {
 		require.ErrorContains(t, f.replaceLeader(fmt.Sprintf(replaceSQL, key, "('b', 1)")), "remaining keys", key)
 		f.commit(fmt.Sprintf(replaceSQL, "('b', 1)", key))
 	}
 	require.ErrorContains(t, f.replaceLeader(fmt.Sprintf(replaceSQL, landedKey, "('tenant 3', 300000)")), "remaining keys")
+	require.NoError(t, f.replaceLeader(`DELETE FROM items WHERE id = 300000 AND tenant = 'tenant 3'`))
 }
 
 // The digest is that which an earlier release stored for the keys 3 and 4.
