@@ -136,6 +136,8 @@ func (i *Instance) Reload() error {
 	return i.signalPostmaster(syscall.SIGHUP)
 }
 
+const promotionPollInterval = 20 * time.Millisecond
+
 // Promote makes a standby a primary, and waits until it accepts writes.
 func (i *Instance) Promote(ctx context.Context) error {
 	connection, err := pgx.Connect(ctx, i.GetURL("postgres"))
@@ -143,12 +145,14 @@ func (i *Instance) Promote(ctx context.Context) error {
 		return fmt.Errorf("connect to promote: %w", err)
 	}
 	defer connection.Close(ctx)
-	var isPromoted bool
-	if err := connection.QueryRow(ctx, "SELECT pg_promote(wait => true, wait_seconds => 3600)").Scan(&isPromoted); err != nil {
-		return fmt.Errorf("promote %s: %w", i.GetAddress(), err)
+	// pg_promote would hold its snapshot while it waits, and replay of the remaining WAL can conflict with that.
+	_, err = connection.Exec(ctx, "SELECT pg_promote(wait => false)")
+	for isStandby := true; err == nil && isStandby; {
+		time.Sleep(promotionPollInterval)
+		err = connection.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&isStandby)
 	}
-	if !isPromoted {
-		return fmt.Errorf("promotion of %s did not finish within an hour", i.GetAddress())
+	if err != nil {
+		return fmt.Errorf("promote %s: %w", i.GetAddress(), err)
 	}
 	return nil
 }
