@@ -27,10 +27,16 @@ func (a *analyzer) markComparedOutputs(firstIndex int) {
 	}
 }
 
-// markJoinedAccesses adds joined to the joinedAccesses of each of accesses, unless that is in a function which the query at env calls.
+// markJoinedAccesses adds joined to the joinedAccesses of each of accesses. One in a function that the query at env calls gets only the query's own.
 func markJoinedAccesses(accesses, joined []*access, env environment) {
+	isInFunction := func(current *access) bool {
+		return current.isNested != env.isNested || current.location.Body != env.location.Body
+	}
+	own := slices.DeleteFunc(slices.Clone(joined), isInFunction)
 	for _, current := range accesses {
-		if len(joined) > 1 && current.isNested == env.isNested && current.location.Body == env.location.Body {
+		if isInFunction(current) {
+			current.joinedAccesses = append(current.joinedAccesses, own)
+		} else {
 			current.joinedAccesses = append(current.joinedAccesses, joined)
 		}
 	}
