@@ -73,3 +73,17 @@ func TestRowOfAKeylessJoinedTableThatChangesItsPartition(t *testing.T) {
 	require.NoError(t, f.landPart(3))
 	requireDrift(t, f.replaceLeader(`UPDATE events SET account_id = 8 WHERE account_id = 2`))
 }
+
+// This is expected to fail: the leader compares the whole column, because it cannot evaluate the join's expression.
+func TestSeriesContinuesAfterAnUnrelatedChangeOfAJoinedDocument(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, `CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 9); CREATE TABLE refunds (event_id int);
+		CREATE TABLE events (id int PRIMARY KEY, payload jsonb); INSERT INTO events SELECT id, jsonb_build_object('account_id', id) FROM accounts`)
+	f.startSeries(batchAccounts + `INSERT INTO refunds SELECT e.id FROM accounts a JOIN events e ON (payload ->> 'account_id')::int = a.id`)
+	require.NoError(t, f.landPart(3))
+	f.commit(`UPDATE events SET payload = payload || '{"is_seen": true}' WHERE id = 1`)
+	if err := f.landPart(9); err != nil {
+		requireDrift(t, err)
+		t.Skip("expected failure: the series has stopped although no row has moved")
+	}
+}
