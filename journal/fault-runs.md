@@ -125,3 +125,20 @@ An independent model tester's history check ran three times at 40,000 row writes
 | 12% | 27 | 4,961 | 19,741 |
 | 0.09% | 14 | 57 | 94 |
 | 0.65% | 16 | 303 | 523 |
+
+### Attempts to repeat the stalls of seed 9114
+
+**Their cause is still unknown.** Every second kind, from the second on, gives that seed an order with the two stalled faults as the 11th and the 21st, which fits the lost run.
+Three minutes is the suite's wait for a failpoint, which must be reached up to three times, and so by up to three large probes.
+These runs had four cores of a machine with a load average of 140 to 330.
+
+| Run | Result |
+| --- | --- |
+| That order with Patroni, 300 writes/s, one author, a fence of 250 ms and no limit on the scheduling delay | 30 faults without a stall or a violation. The two took 35 and 18 s. |
+| Three kinds of `shadow` failpoint without Patroni, 800 writes/s, two authors and the default fence | Seven faults in 11 to 70 s each. It was then stopped. |
+| That order with Patroni, 2,000 writes/s, two authors and the default fence | The fifth fault stalled. One attempt to swap took 90 s and the next 34 s, and that probe was refused. Most small proposals failed their fences too. |
+| Five kinds with Patroni and no node agent, 1,000 writes/s and three authors | The second fault stalled: three attempts failed, and the probe waited for `max_scheduling_delay`. The third fault reached its timeout. |
+
+Two earlier runs with the default fence were stopped within five faults, because they got too little CPU time. Both stalls above came with a lack of CPU time, which the lost run did not have.
+By the code, a staged attempt has up to eight tries, each of which queues for the fences' budget behind all other attempts, and overlapping landings wait for the whole attempt. That fits the 90 s, but was not measured.
+No rule was changed on this evidence. At a stall, the suite now logs the progress and the attempts of the last six large probes at once.

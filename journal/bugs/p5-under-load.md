@@ -174,10 +174,44 @@ is refused after `contention_timeout`. Each sample has a second pass over the se
 **Tests.** `exhausted_pool_test.go` in internal/cluster/primaryload, `headroom_test.go` in internal/engine/shadow, `TestWatchdogsExamineNoWaiterThatTheirSessionCannotBlock` in internal/engine/fence,
 and `TestLandingsThatBlockCustomersAreRefusedBesideAnExhaustedPool` in test. The workers' delay and the agent's change have none.
 
+## Runs with the narrower rule
+
+Each ran `pgland-bench scorecard --parts hot-row,burst,credit,large --hot-row-rate 1600 --quiet 3s --branch-cpus 28-31`, with the branch host's files and the standbys' WAL in memory, and [64 MB of WAL buffers](segment-switch-under-locks.md).
+No rule of pacing changed between them. Runs 71 to 76 are of 857dc97f, 77 to 82 of 1f0d2fb8, and 83 to 87 of 51b9d55f, each group on its own machine.
+The deadline was 20 s, and 25 s from run 83 on. That of `large` was 70 to 75 s at 42,000 writes/s. At 56,600 it was 20 s, which ended before its landing began, so that column is nearly a control there.
+The marks are those of the tables above. A second number is the hot row's p99.9, where only that failed. `large` has a quiet period of its own, at 6 to 15 ms.
+
+| Run | Writes/s | Steal time | Quiet | `hot-row` | `burst` | `credit` | `large` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 71 | 42,000 | 3.3, 8.0 | 384‡ | **2,755†** | **10,232†** | **10,256†** | **10,256†** |
+| 72 | 56,600 | 0.2, 0.6 | 30 | **3,717†** | **10,674†** | **11,502†** | 12† |
+| 73 | 42,000 | 0.0, 0.0 | 8 | 10 | 16 | 43 | 33 |
+| 74 | 56,600 | 0.1, 0.2 | 10 | 55† | **68** | **82†** | 10† |
+| 75 | 42,000 | 0.0, 0.0 | 9 | 11 | 18 | 51 | 35 |
+| 76 | 56,600 | 0.1, 0.1 | 10 | 14 | 24 | **66†** | 9† |
+| 77 | 56,600 | 0.2, 0.2 | 16 | **4,489†** | **11,272†** | **11,543†** | 10† |
+| 78 | 56,600 | 0.0, 0.1 | 9 | 15 | 27 | **136** | 9† |
+| 79 | 56,600 | 0.3, 0.7 | 13 | **73†** | 22 | 30† | **563†** |
+| 80 | 56,600 | 0.1, 0.1 | 16 | **46, 62** | 29 | 18† | 8† |
+| 81 | 56,600 | 0.0, 0.0 | 10 | 27 | 26 | 21† | 9† |
+| 82 | 45,400, with 5,000 on the hot row | 0.0, 0.0 | 9, 392‡ | **12, 8,262** | **16, 9,806** | **50, 10,027** | |
+| 83 | 42,000 | 2.5, 2.9 | 203 | **436†** | **1,962†** | **6,226†** | **787†** |
+| 84 | 42,000 | 3.0, 2.1 | 897‡ | **1,847†** | **2,523†** | **7,291†** | 26† |
+| 85 | 42,000 | 0.4, 1.1 | 8 | **39, 125** | **109** | 19† | 36 |
+| 86 | 42,000 | 0.3, 0.9 | 11 | 11 | **158** | 35† | **59** |
+| 87 | 42,000 | 0.0, 0.0 | 7 | 9 | 14 | 46 | 30 |
+
+- At 42,000 writes/s, the three runs without steal time kept P5, and landed every proposal. `credit` and `large` used `shadow`. The five runs with 0.9 cores of it or more failed.
+- At 56,600, one run of eight kept P5. In runs 72 and 77, customers fell 10 s behind after 6 and 4 small landings. No proposal of `burst` or `credit` landed then, and no staging began, but the queue outlasted both parts.
+- The narrower rule found the exhausted pool in runs 71 and 83. The progress lines that were kept from the other runs do not have that wait.
+- The longest proven lock wait of any run was 30 ms. In run 79, p99.9 reached 563 ms while `large` was still being rehearsed.
+- In runs 72, 77, 83 and 84, up to 14 transactions of a part lost their connection. The load closes one after 10 s. In run 71, customers got `40P01` seven times while they were 10 s behind during `large`. That cause was not examined.
+- A time limit ended runs 71 and 83 to 86 before the result of `large` was verified. The other runs verified every result.
+
 ## What is still open
 
 - No load has five consecutive runs that keep P5.
 - Headroom is tested once. A primary that loses it later keeps the triggers until customers lag, and for 4 s from a million rows (runs 50, 57, 64, 66 and 70). Those runs had no control without a proposal.
-- Small landings get no trial (runs 65 and 67). The last attempt's insert is not interrupted.
+- Small landings get no trial (runs 65, 67, 72 and 77). The last attempt's insert is not interrupted.
 - A swap leaves p99.9 at the limit, and exceeded it in run 68.
 - A small pool, or one that queues only for rows, can still be its own baseline.
