@@ -18,8 +18,9 @@ One session committed asynchronous inserts for 5 s beside ten calls of `pg_switc
 | 64 MB | 0, 0 | 17, 24 |
 
 **Fix.** A transaction cannot foresee a switch, or write without WAL, so only the size of the buffers prevents the wait. `pgland dev` sets 64 MB, the manual lists that
-among the settings of every node, and `pgland doctor` warns of less than one segment. `TestDatabaseFaults` is unchanged.
+among the settings of every node, and `pgland doctor` warns of less. The code and limits of `TestDatabaseFaults` are unchanged, but its nodes get that setting.
+**An attached cluster with smaller buffers still has the wait.**
 
 **Cost.** Up to 60 MB of shared memory on each node. A disk that stalls for as long as it takes to fill the buffers still prolongs a wait.
 
-**Tests.** `TestSegmentSwitchDoesNotFillTheWALBuffers` in internal/dev/devcluster counted 2,636 waits for full buffers without the fix. `TestUnsuitableSettings` in internal/cluster/doctor.
+**Tests.** `TestSegmentSwitchDoesNotFillTheWALBuffers` in internal/dev/devcluster counted 2,636 waits for full buffers without the fix, and its case with 4 MB is expected to fail. `TestUnsuitableSettings` in internal/cluster/doctor.

@@ -36,7 +36,7 @@ func findProblems(t *testing.T, url string) map[string]string {
 
 func TestClusterBeforeAndAfterInstallation(t *testing.T) {
 	t.Parallel()
-	cluster := pgtest.NewCluster(t, 2, postgres.Settings{"fsync": "on", "wal_buffers": "16MB"})
+	cluster := pgtest.NewCluster(t, 2, postgres.Settings{"fsync": "on", "wal_buffers": "64MB"})
 	assert.Equal(t, map[string]string{"schema": "error: pgland is not installed in this database"}, findProblems(t, cluster.URL))
 
 	database := installtest.InstallIntoCluster(t, cluster, itemsSchema)
@@ -73,12 +73,12 @@ func TestUnsuitableSettings(t *testing.T) {
 	t.Parallel()
 	cluster := pgtest.NewCluster(t, 1, postgres.Settings{
 		"wal_level": "replica", "fsync": "off", "max_slot_wal_keep_size": "-1", "max_replication_slots": "2", "max_wal_senders": "3",
-		"synchronous_standby_names": "node2, pgland_feed", "synchronous_commit": "local", "wal_buffers": "4MB", "wal_keep_size": "0",
+		"synchronous_standby_names": "node2, pgland_feed", "synchronous_commit": "local", "wal_buffers": "16MB", "wal_keep_size": "0",
 	})
 	problems := findProblems(t, cluster.URL)
 	assert.Equal(t, "error: wal_level is replica", problems["wal_level"])
 	assert.Equal(t, "error: fsync is off", problems["fsync"])
-	assert.Equal(t, "warning: wal_buffers is 4096kB, and a WAL segment has 16384kB", problems["wal_buffers"])
+	assert.Equal(t, "warning: wal_buffers is 16384kB, and a WAL segment has 16384kB", problems["wal_buffers"])
 	assert.Equal(t, "warning: max_slot_wal_keep_size is -1", problems["max_slot_wal_keep_size"])
 	assert.Equal(t, "warning: wal_keep_size is 0", problems["wal_keep_size"])
 	assert.Equal(t, "warning: max_wal_senders is 3, which leaves 2 for pgland", problems["max_wal_senders"])

@@ -17,8 +17,8 @@ import (
 // branch host with its base backup.
 const minFreeSenders = 4
 
-// recommendedBufferedSegmentCount leaves room for the WAL that is written during the flush of a switched segment.
-const recommendedBufferedSegmentCount = 4
+// minBufferedSegmentCount leaves room for the WAL that is written during the flush of a switched segment.
+const minBufferedSegmentCount = 4
 
 // settingRules are checked on the primary. A standby needs the same values
 // before it is promoted.
@@ -60,7 +60,7 @@ func (i *inspection) checkSettings(ctx context.Context) error {
 	return i.checkWALBuffers(ctx)
 }
 
-// checkWALBuffers requires room for one WAL segment. A segment switch pads the rest of its segment, and if that fills
+// checkWALBuffers requires minBufferedSegmentCount segments. A segment switch pads the rest of its segment, and if that fills
 // the buffers, every write waits for the segment's flush. A landing cannot be interrupted in that wait, and keeps its locks.
 func (i *inspection) checkWALBuffers(ctx context.Context) error {
 	var bufferBytes, segmentBytes int64
@@ -69,10 +69,10 @@ func (i *inspection) checkWALBuffers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	i.addResult("wal_buffers", bufferBytes >= segmentBytes, LevelWarning,
+	i.addResult("wal_buffers", bufferBytes >= minBufferedSegmentCount*segmentBytes, LevelWarning,
 		fmt.Sprintf("wal_buffers is %dkB, and a WAL segment has %dkB", bufferBytes>>10, segmentBytes>>10),
-		fmt.Sprintf("A landing keeps its locks while a base backup or archive_timeout switches the segment. On every node run ALTER SYSTEM SET wal_buffers = '%dMB', then restart it.",
-			recommendedBufferedSegmentCount*segmentBytes>>20))
+		fmt.Sprintf("A landing can keep its locks while a base backup or archive_timeout switches the segment. On every node run ALTER SYSTEM SET wal_buffers = '%dMB', then restart it.",
+			minBufferedSegmentCount*segmentBytes>>20))
 	return nil
 }
 
