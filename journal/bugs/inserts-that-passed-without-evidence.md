@@ -49,6 +49,6 @@ The corpus was rehearsed without its effects, got 5,000 transactions of each sch
 | | Before | After |
 | --- | --- | --- |
 | Proposals that pass, of 302 | 293 | 293, the same ones |
-| Total size of the baselines | 121 MB | 127 MB |
+| Total size of the baselines | 121 MB | 140 MB |
 
 **Tests.** `TestCases` in internal/engine/overwrite (`inserts_that_resemble_rehearsed_ones`, `searches_after_own_updates`, `searches_after_the_insert`, `searches_of_other_tables`, `searches_by_a_virtual_column`, `inserts_without_a_scan`, `ordinary_inserts_beside_updates`, `rebuilt_rows`, `unconditional_inserts_into_large_table`), and `TestInsertIsRefusedAfterARemovalOutsideItsList`.
