@@ -14,7 +14,7 @@ import (
 )
 
 // findJoinColumns returns the sorted columns of the item alias that are in a condition with a column of another item. items has the items of f.
-// It returns nil if another item only looks up a value: the columns are exactly one unique key in equalities, or one equals columns of items with the series' key.
+// It returns nil if another item only looks up a value: the columns are exactly one unique key in equalities, or one equals columns of items that isReachedByKeys selects.
 func (f *fromClause) findJoinColumns(alias string, items []*pg.Node) (names []string) {
 	table := f.tables[alias]
 	isItem := func(node any) bool {
@@ -42,7 +42,7 @@ func (f *fromClause) findJoinColumns(alias string, items []*pg.Node) (names []st
 			}
 			pair := []column{f.resolveColumn(comparison.Lexpr), f.resolveColumn(comparison.Rexpr)}
 			for side, own := range pair {
-				if own.alias == alias && f.findKeyColumns(pair[1-side].alias) != nil {
+				if own.alias == alias && f.isReachedByKeys(pair[1-side].alias, []string{alias}) {
 					lookupNames = append(lookupNames, own.name)
 				}
 			}
@@ -56,6 +56,31 @@ func (f *fromClause) findJoinColumns(alias string, items []*pg.Node) (names []st
 		return nil
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// isReachedByKeys reports whether the item alias has the series' key, or is looked up from such an item by a chain of unique keys that avoids visitedAliases.
+func (f *fromClause) isReachedByKeys(alias string, visitedAliases []string) bool {
+	if f.findKeyColumns(alias) != nil {
+		return true
+	}
+	if f.tables[alias] == nil || slices.Contains(visitedAliases, alias) {
+		return false
+	}
+	visitedAliases = append(slices.Clip(visitedAliases), alias)
+	var names []string
+	for _, condition := range f.conditions {
+		comparison := condition.GetAExpr()
+		if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isEquality(comparison.Name) {
+			continue
+		}
+		pair := []column{f.resolveColumn(comparison.Lexpr), f.resolveColumn(comparison.Rexpr)}
+		for side, own := range pair {
+			if own.alias == alias && f.isReachedByKeys(pair[1-side].alias, visitedAliases) {
+				names = append(names, own.name)
+			}
+		}
+	}
+	return slices.ContainsFunc(f.tables[alias].UniqueKeys, func(key []string) bool { return sliceset.ContainsAll(names, key) })
 }
 
 // listSharedColumns returns the names by which USING or NATURAL can join the item alias.

@@ -36,6 +36,7 @@ func TestSeriesFollowsEachJoinedTableWhoseRowsItUses(t *testing.T) {
 		{refundSQL + `JOIN events t ON t.account_id = a.code`, eventSQL, moveEventSQL},
 		{refundSQL + `JOIN cards t ON t.account_id = a.id`, `UPDATE cards SET note = 'n'; INSERT INTO cards VALUES (20, 8)`, `UPDATE cards SET account_id = 8 WHERE id = 1`},
 		{refundSQL + `JOIN items t ON t.id = a.code`, moveItemSQL, ""},
+		{refundSQL + `JOIN orders o ON o.order_id = a.code JOIN items t ON t.id = o.account_id AND t.order_id <= a.code`, moveItemSQL, ""},
 		{`UPDATE orders o SET note = t.order_id FROM accounts a, items t WHERE o.account_id = a.id AND t.id = a.code AND o.note IS DISTINCT FROM t.order_id::text`, moveItemSQL, ""},
 	} {
 		for _, hasLeader := range []bool{true, false} {
