@@ -16,7 +16,9 @@ searched too. Strings are now split into words, and only if some invoked code ha
 
 A fourth tester lost a history row to a trigger that compares `xmin`, and fired a deferred trigger late by writing before `BEGIN`. An inner `COMMIT` is now refused if the proposal reads `xmin` or `xmax`. A write before `BEGIN` counts as committed, unless its table is temporary. Code that cannot be analysed does not count as reading `xmin`, because that would refuse every loop with `COMMIT` and dynamic SQL.
 
-**Open.** All transactions of a script share one `now()`. Refusing each that reads the clock twice would refuse every batch loop that sets `updated_at`. `TestCommitThatAdvancesTheClockIsNotIgnored` is expected to fail.
+Two further testers showed that this refused `RETURNING xmax = 0`, and a `DO` block before `BEGIN` that only asserts. Both land again.
+
+**Open.** `txid_current()` and a function that a query calls before `BEGIN` are not recognized (`TestCommitThatAFunctionObservesIsNotIgnored`). The tests for deferred triggers and `xmin` cover the whole file, so they also refuse a write to an unrelated table before `BEGIN`. All transactions of a script share one `now()`. Refusing each that reads the clock twice would refuse every batch loop that sets `updated_at`. `TestCommitThatAdvancesTheClockIsNotIgnored` is expected to fail.
 
 **Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -100,7 +101,7 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, e
 	if triggerName != nil {
 		return refuse("fire the deferred trigger %s", *triggerName)
 	}
-	if slices.ContainsFunc(executed.Uses, func(group footprint.UseGroup) bool { return group.ReadsTransactionID }) {
+	if p.comparesTransactionIDs(executed, codes) {
 		return refuse("give later writes another transaction ID, and the proposal reads xmin or xmax")
 	}
 	words := make([]proposal.CodeWords, len(codes))
@@ -115,4 +116,14 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, e
 		}
 	}
 	return nil
+}
+
+// comparesTransactionIDs reports whether the file or codes read xmin, or read xmax other than in the upsert test xmax = 0.
+func (p *Program) comparesTransactionIDs(executed *footprint.Footprint, codes []invokedCode) bool {
+	hasXmin := func(text string) bool { return strings.Contains(strings.ToLower(text), "xmin") }
+	mentionsXmin := slices.ContainsFunc(codes, func(code invokedCode) bool { return hasXmin(code.Text) }) ||
+		slices.ContainsFunc(p.File.Statements, func(statement proposal.Statement) bool { return hasXmin(statement.SQL) })
+	return slices.ContainsFunc(executed.Uses, func(group footprint.UseGroup) bool {
+		return group.ReadsTransactionID && (mentionsXmin || group.ReadsRowLocks)
+	})
 }

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -77,14 +78,20 @@ func (p *fileParser) trackTransactions(statement fileStatement, isExecuted bool)
 	}
 }
 
-// mayWritePermanentTable reports whether statement has procedural code, or a write whose target is not temporary.
+var writeKeywordPattern = regexp.MustCompile(`(?i)\b(insert|update|delete|merge|execute|call)\b`)
+
+// mayWritePermanentTable reports whether statement is a CALL or a DO block with a writing keyword, or has a write whose target is not temporary.
 func (p *fileParser) mayWritePermanentTable(statement *pg.Node) bool {
+	if block := statement.GetDoStmt(); block != nil {
+		body, _ := syntax.GetDoBlock(block)
+		return writeKeywordPattern.MatchString(body)
+	}
 	return syntax.Contains(statement, func(node any) bool {
 		switch node.(type) {
 		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.CopyStmt:
 			write, hasTarget := node.(interface{ GetRelation() *pg.RangeVar })
 			return hasTarget && write.GetRelation() != nil && !p.validator.isTemporaryRelation(write.GetRelation())
-		case *pg.DoStmt, *pg.CallStmt:
+		case *pg.CallStmt:
 			return true
 		}
 		return false

@@ -118,3 +118,18 @@ func TestCommitThatAdvancesTheClockIsNotIgnored(t *testing.T) {
 	require.Equal(t, model.ReasonCheckFailed, rehearsed.Reason)
 	t.Skip("expected failure: both transactions had one now()")
 }
+
+// This is expected to fail: each script's result depends on a commit, so it must be refused.
+func TestCommitThatAFunctionObservesIsNotIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.transactions (id bigint PRIMARY KEY); CREATE TABLE public.entries (id int PRIMARY KEY);
+		GRANT ALL ON public.transactions, public.entries TO PUBLIC;
+		CREATE FUNCTION public.post_entry(int) RETURNS void LANGUAGE sql AS 'INSERT INTO public.entries VALUES ($1)';
+		CREATE FUNCTION public.settle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER settle AFTER INSERT ON public.entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.settle()`)
+	const transaction = `BEGIN; INSERT INTO public.transactions VALUES (txid_current()) ON CONFLICT DO NOTHING; COMMIT;`
+	for _, script := range []string{transaction + transaction, `SELECT public.post_entry(1); BEGIN; SELECT public.post_entry(2); COMMIT;`} {
+		require.Equal(t, model.StateRehearsed, f.rehearse(t, script).State, script)
+	}
+	t.Skip("expected failure: neither script was refused")
+}

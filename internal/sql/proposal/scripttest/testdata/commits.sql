@@ -77,3 +77,14 @@ BEGIN;
 INSERT INTO public.settlements SELECT id FROM input WHERE id > 3;
 UPDATE accounts SET balance = balance + 1 WHERE id IN (SELECT id FROM input);
 COMMIT;
+-- script: an assertion before BEGIN
+DO $$ BEGIN ASSERT EXISTS (SELECT FROM accounts); END $$;
+BEGIN;
+INSERT INTO public.settlements SELECT id FROM accounts WHERE id < 0;
+UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+COMMIT;
+-- script: an upsert test
+BEGIN;
+INSERT INTO accounts SELECT * FROM accounts WHERE id = 1 ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1 RETURNING xmax = 0;
+COMMIT;
+UPDATE accounts SET balance = balance + 1 WHERE id = 2;
