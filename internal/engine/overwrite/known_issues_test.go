@@ -35,6 +35,11 @@ func TestDeletedRowReturns(t *testing.T) {
 			`INSERT INTO cards (number) SELECT generate_series(10, 21000)`, `INSERT INTO cards (number) SELECT id FROM users WHERE card_count = 0`,
 			`UPDATE cards SET number = 9 WHERE number = 2; UPDATE users SET card_count = 0`,
 		},
+		"changed key in an upsert after a plain insert": {
+			`INSERT INTO cards (number) SELECT generate_series(10, 120000); ANALYZE cards`,
+			`INSERT INTO cards (number) VALUES (-1); INSERT INTO cards (number) SELECT id FROM users WHERE card_count = 0 ON CONFLICT DO NOTHING`,
+			`UPDATE cards SET number = 9 WHERE number = 2; UPDATE users SET card_count = 0`,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -55,4 +60,14 @@ func TestCopiedNumberInAnUpsertHasNoAmount(t *testing.T) {
 	verdict, _ := judgeProposal(f, source, func() { f.Commit(`UPDATE tickets SET team = 'billing', priority = 3`) }, 0)
 	require.Equal(t, "lands", verdict)
 	t.Skip("expected failure: the landing replaces the customer's priority")
+}
+
+// This is expected to fail: max() counts as a search of every row, although the inserted number is above all of them.
+func TestNextNumberLandsAfterAnUnrelatedDelete(t *testing.T) {
+	f := newFixture(t)
+	f.Commit(`CREATE TABLE bills (id serial PRIMARY KEY, number int UNIQUE); INSERT INTO bills (number) VALUES (101), (102)`)
+	commitCustomerWrites := func() { f.Commit(`INSERT INTO bills (number) VALUES (103); DELETE FROM bills WHERE number = 101`) }
+	verdict, _ := judgeProposal(f, `INSERT INTO bills (number) SELECT max(number) + 1 FROM bills`, commitCustomerWrites, 0)
+	require.Equal(t, "refused", verdict)
+	t.Skip("expected failure: the insert of 104 is refused, although it restores nothing")
 }
