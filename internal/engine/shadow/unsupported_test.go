@@ -130,6 +130,7 @@ func TestIndexWhoseFunctionCanDependOnTheSearchPathIsDeclined(t *testing.T) {
 		"cast":          {`(note text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note::public.citext LIKE 'N1%'$$`, restriction},
 		"nested call":   {`(note citext) RETURNS bool IMMUTABLE RETURN is_second(note)`, restriction},
 		"handler":       {`(note text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN is_second(note); EXCEPTION WHEN OTHERS THEN RETURN NULL; END'`, restriction},
+		"safe cast":     {`(note text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN note::int > 0; EXCEPTION WHEN invalid_text_representation THEN RETURN NULL; END'`, ""},
 		"own path":      {`(note citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = public AS $$SELECT note LIKE 'N1%'$$`, ""},
 		"bound body":    {`(note citext) RETURNS bool IMMUTABLE RETURN note LIKE 'N1%'`, ""},
 		"built-in type": {`(note text) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT note LIKE 'N1%'$$`, ""},

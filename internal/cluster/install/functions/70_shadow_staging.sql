@@ -115,7 +115,8 @@ BEGIN
      FROM called JOIN pg_proc p USING (oid) JOIN pg_language l ON l.oid = prolang
      WHERE lanname NOT IN ('c', 'internal') AND prosqlbody IS NULL AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE starts_with(setting, 'search_path='))
        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
-       AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '[[:<:]](exception[[:space:]]*(when|--|/[*])|to_reg[a-z]+[(]''[^.'']*'')' OR EXISTS (
+       AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '[[:<:]]to_reg[a-z]+[(]''[^.'']*'''
+         OR prosrc ~* '[[:<:]]exception[[:>:]].*[[:<:]](others|undefined_|datatype_mismatch|syntax_error|invalid_schema_name|sqlstate[[:space:]]*''(42|3F))' OR EXISTS (
          SELECT FROM pg_cast JOIN pg_type converted ON converted.oid = castsource
          WHERE castcontext = 'i' AND castsource >= 16384 AND (strpos(lower(prosrc), converted.typname::text) > 0 OR EXISTS (
            SELECT FROM unnest(proargtypes::oid[]) type_oid JOIN pg_type t ON t.oid = pg_basetype(type_oid)
