@@ -9,12 +9,12 @@ import (
 
 // mayBeGenerated reports whether a second execution can decide if a landing may insert values of key, whose baseline is key.rehearsed.
 func (r *Recorder) mayBeGenerated(root *table, key insertedKey) bool {
-	values := r.getKeyRecord(root, key).firstInsertedValues
+	inserted := r.getKeyRecord(root, key).insertedValues
 	isListed := key.rehearsed.IsFolded || key.rehearsed.IsComplete && key.rehearsed.CoveredRows.IsAll()
 	isRepeatable := matchesAll(key.listColumnNames(), func(name string) bool {
 		return slices.Contains(r.rule.Analysis.Inserts[root.QualifiedName].RepeatableColumns, name)
 	})
-	return values != nil && !isListed && r.rule.Analysis.GeneratesValues && (!isRepeatable || r.rule.Analysis.HasHiddenWrites) && !r.isNewKey(root, key, values)
+	return len(inserted) > 0 && !isListed && r.rule.Analysis.GeneratesValues && (!isRepeatable || r.rule.Analysis.HasHiddenWrites) && !r.isNewKey(root, key, inserted[0])
 }
 
 // NeedsSecondExecution reports whether [Recorder.MarkGeneratedKeys] can change b, which a rehearsal has just built.

@@ -311,14 +311,24 @@ type keyRecord struct {
 	foldedOldHashes  []uint64
 	assignedHashes   []assignedHash
 	// insertedPrefix is the text with which the first column begins in all inserted rows.
-	insertedPrefix      string
-	firstInsertedValues []value
-	isTruncated         bool
+	insertedPrefix string
+	// insertedValues is of the first maxRetainedInserts rows.
+	insertedValues [][]value
+	isTruncated    bool
+}
+
+const maxRetainedInserts = 1000
+
+// mayHaveInserted reports whether the execution can have inserted a value of key that is one of rows.
+func (k *keyRecord) mayHaveInserted(key insertedKey, rows filter.Filter) bool {
+	return len(k.insertedValues) == maxRetainedInserts ||
+		slices.ContainsFunc(k.insertedValues, func(values []value) bool { return isMatch(rows, key.listColumnNames, values) })
 }
 
 func (k *keyRecord) clone() *keyRecord {
 	copied := *k
 	copied.oldHashes = maps.Clone(k.oldHashes)
+	copied.insertedValues = slices.Clip(k.insertedValues)
 	copied.insertedHashes = slices.Clip(k.insertedHashes)
 	copied.reinsertedHashes = slices.Clip(k.reinsertedHashes)
 	copied.foldedOldHashes = slices.Clip(k.foldedOldHashes)
@@ -347,8 +357,15 @@ func (k *keyRecord) classifyHash(key insertedKey, hash uint64, leaf *catalog.Tab
 func (k *keyRecord) addInsertedValue(hash uint64, values []value) {
 	text := values[0].text
 	if len(k.insertedHashes) == 0 {
-		k.firstInsertedValues = values
 		k.insertedPrefix = strings.Clone(text)
+	}
+	if len(k.insertedValues) < maxRetainedInserts {
+		// A text can be a part of the text of its whole row.
+		retained := slices.Clone(values)
+		for index := range retained {
+			retained[index].text = strings.Clone(retained[index].text)
+		}
+		k.insertedValues = append(k.insertedValues, retained)
 	}
 	for !strings.HasPrefix(text, k.insertedPrefix) {
 		k.insertedPrefix = k.insertedPrefix[:len(k.insertedPrefix)-1]

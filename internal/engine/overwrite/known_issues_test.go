@@ -35,11 +35,6 @@ func TestDeletedRowReturns(t *testing.T) {
 			`INSERT INTO cards (number) SELECT generate_series(10, 21000)`, `INSERT INTO cards (number) SELECT id FROM users WHERE card_count = 0`,
 			`UPDATE cards SET number = 9 WHERE number = 2; UPDATE users SET card_count = 0`,
 		},
-		"changed key in an upsert after a plain insert": {
-			`INSERT INTO cards (number) SELECT generate_series(10, 120000); ANALYZE cards`,
-			`INSERT INTO cards (number) VALUES (-1); INSERT INTO cards (number) SELECT id FROM users WHERE card_count = 0 ON CONFLICT DO NOTHING`,
-			`UPDATE cards SET number = 9 WHERE number = 2; UPDATE users SET card_count = 0`,
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -215,7 +215,7 @@ func (s *keySearch) describeKey(ctx context.Context, key insertedKey, record *ke
 	described.ReinsertedHashes = newHashList(record.reinsertedHashes)
 	described.IsComplete = isListed && !record.isTruncated && (key.isExact || s.readRows.IsNone() && !described.IsFolded || len(described.ExistingHashes) == 0)
 	isUnsearched := !s.inserts.IsSearched || described.CoveredRows.IsNone() ||
-		record.firstInsertedValues != nil && !isMatch(described.CoveredRows, key.listColumnNames, record.firstInsertedValues)
+		len(record.insertedValues) > 0 && !record.mayHaveInserted(key, described.CoveredRows)
 	described.IgnoresUpdates = s.readRows.IsNone() || described.IsComplete && isUnsearched
 	if described.IsComplete && described.CoveredRows.IsAll() || record.isTruncated || !key.isExact || !key.isWhole || !key.columns[0].class.IsOrdered() {
 		return described, nil
