@@ -18,7 +18,9 @@ A fourth tester lost a history row to a trigger that compares `xmin`, and fired 
 
 Two further testers showed that this refused `RETURNING xmax = 0`, and a `DO` block before `BEGIN` that only asserts. Both land again.
 
-**Open.** `txid_current()` and a function that a query calls before `BEGIN` are not recognized (`TestCommitThatAFunctionObservesIsNotIgnored`). The tests for deferred triggers and `xmin` cover the whole file, so they also refuse a write to an unrelated table before `BEGIN`. All transactions of a script share one `now()`. Refusing each that reads the clock twice would refuse every batch loop that sets `updated_at`. `TestCommitThatAdvancesTheClockIsNotIgnored` is expected to fail.
+A fifth lost one to a trigger that keeps a row for each `txid_current()`. Any call of that function or of `pg_current_xact_id()` now refuses an inner `COMMIT` (`TestCommitBesideAFunctionThatReadsTheTransactionIDIsRefused`). The cost is that a loop with `COMMIT` is also refused beside an audit trigger that only stores the ID, until the `COMMIT` is removed.
+
+**Open.** A function that a query calls before `BEGIN` is not recognized (`TestFunctionCallBeforeBeginCountsAsCommitted`). The parser cannot tell it from `count()`, so the rehearsal would have to report that statement's writes. The tests for deferred triggers and `xmin` cover the whole file, so they also refuse a write to an unrelated table before `BEGIN`. All transactions of a script share one `now()`. Refusing each that reads the clock twice would refuse every batch loop that sets `updated_at`. `TestCommitThatAdvancesTheClockIsNotIgnored` is expected to fail.
 
 **Cost.** A loop with `COMMIT` is refused if any trigger of its tables makes a local setting or is deferred, even where that changes nothing. A keyword that dynamic SQL assembles from pieces is not found.
 

@@ -114,6 +114,9 @@ func (p *Program) VerifyInnerCommit(ctx context.Context, connection *pgx.Conn, e
 		if construct := words[index].FindTransactionState(hasDynamicSQL); construct != "" {
 			return refuse("end the %s in %s", construct, current.Owner)
 		}
+		if name := words[index].FindTransactionIDFunction(hasDynamicSQL); name != "" {
+			return refuse("give later writes another transaction ID, and %s calls %s", current.Owner, name)
+		}
 	}
 	return nil
 }

@@ -75,6 +75,18 @@ func (c CodeWords) FindTransactionState(searchesLiterals bool) string {
 	return ""
 }
 
+var transactionIDFunctions = []string{"txid_current", "txid_current_if_assigned", "pg_current_xact_id", "pg_current_xact_id_if_assigned"}
+
+// FindTransactionIDFunction returns a function that the code names and that returns the ID of the current transaction, or "".
+func (c CodeWords) FindTransactionIDFunction(searchesLiterals bool) string {
+	for _, name := range transactionIDFunctions {
+		if slices.Contains(c.words, name) || searchesLiterals && slices.Contains(c.literalWords, name) {
+			return name
+		}
+	}
+	return ""
+}
+
 // endsWithFalse reports whether the last argument of the list that begins words is the literal false.
 func endsWithFalse(words []string) bool {
 	depth := 0

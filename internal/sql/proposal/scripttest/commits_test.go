@@ -119,17 +119,26 @@ func TestCommitThatAdvancesTheClockIsNotIgnored(t *testing.T) {
 	t.Skip("expected failure: both transactions had one now()")
 }
 
-// This is expected to fail: each script's result depends on a commit, so it must be refused.
-func TestCommitThatAFunctionObservesIsNotIgnored(t *testing.T) {
+func TestCommitBesideAFunctionThatReadsTheTransactionIDIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.runPsql(t, `CREATE TABLE public.transactions (id bigint PRIMARY KEY); CREATE TABLE public.entries (id int PRIMARY KEY);
-		GRANT ALL ON public.transactions, public.entries TO PUBLIC;
+	f.runPsql(t, `CREATE TABLE public.transactions (id text PRIMARY KEY); CREATE TABLE public.entries (id int PRIMARY KEY);
+		CREATE FUNCTION public.record_transaction() RETURNS trigger LANGUAGE plpgsql AS
+		  'BEGIN INSERT INTO public.transactions VALUES (TXID_CURRENT()) ON CONFLICT DO NOTHING; RETURN NULL; END';
+		CREATE TRIGGER record_transaction AFTER INSERT ON public.entries FOR EACH ROW EXECUTE FUNCTION public.record_transaction()`)
+	const transaction = "BEGIN; INSERT INTO public.transactions VALUES (pg_current_xact_id()) ON CONFLICT DO NOTHING; COMMIT;\n"
+	f.compareWithPsql(t, "-- refused: calls pg_current_xact_id\n"+transaction+transaction)
+	f.compareWithPsql(t, "-- refused: the function record_transaction calls txid_current\n"+
+		"BEGIN; INSERT INTO public.entries VALUES (1); COMMIT;\nBEGIN; INSERT INTO public.entries VALUES (2); COMMIT;\n")
+	require.Nil(t, f.land(t, f.rehearse(t, "BEGIN; INSERT INTO public.entries VALUES (1), (2); COMMIT;\n")).Verdict.Refusal)
+}
+
+// This is expected to fail: in psql, the first call commits and so fires its deferred trigger before the second.
+func TestFunctionCallBeforeBeginCountsAsCommitted(t *testing.T) {
+	f := newFixture(t)
+	f.runPsql(t, `CREATE TABLE public.entries (id int PRIMARY KEY); GRANT ALL ON public.entries TO PUBLIC;
 		CREATE FUNCTION public.post_entry(int) RETURNS void LANGUAGE sql AS 'INSERT INTO public.entries VALUES ($1)';
 		CREATE FUNCTION public.settle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE CONSTRAINT TRIGGER settle AFTER INSERT ON public.entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.settle()`)
-	const transaction = `BEGIN; INSERT INTO public.transactions VALUES (txid_current()) ON CONFLICT DO NOTHING; COMMIT;`
-	for _, script := range []string{transaction + transaction, `SELECT public.post_entry(1); BEGIN; SELECT public.post_entry(2); COMMIT;`} {
-		require.Equal(t, model.StateRehearsed, f.rehearse(t, script).State, script)
-	}
-	t.Skip("expected failure: neither script was refused")
+	require.Equal(t, model.StateRehearsed, f.rehearse(t, `SELECT public.post_entry(1); BEGIN; SELECT public.post_entry(2); COMMIT;`).State)
+	t.Skip("expected failure: the script was not refused")
 }
