@@ -142,3 +142,18 @@ These runs had four cores of a machine with a load average of 140 to 330.
 Two earlier runs with the default fence were stopped within five faults, because they got too little CPU time. Both stalls above came with a lack of CPU time, which the lost run did not have.
 By the code, a staged attempt has up to eight tries, each of which queues for the fences' budget behind all other attempts, and overlapping landings wait for the whole attempt. That fits the 90 s, but was not measured.
 No rule was changed on this evidence. At a stall, the suite now logs the progress and the attempts of the last six large probes at once.
+
+## Runs with the stricter rules for staging and inserts
+
+These ran at c9b4d858, two at a time on 16 idle cores each, with `--faults 42 --proposals 1` and every second kind of fault. None had a violation of P1 to P5, or a stall.
+
+| Seed | Patroni | Kinds | Seconds | Valid proposals that landed |
+| --- | --- | --- | --- | --- |
+| 9201 | No | Odd | 494 | 1,293 of 1,294 |
+| 9201 | No | Even | 428 | 1,054 of 1,057 |
+| 9202 | Yes | Odd | 486 | 1,186 of 1,187 |
+| 9202 | Yes | Even | 511 | 1,239 of 1,239 |
+
+The five others had `drift none`, and were refused with `drift`. The first run left one reader's failure undecided, and its log was not kept.
+
+`TestDiskFaults` failed once at 01151e87, beside other tests at a load average of about 170. A customer waited 53 to 57 ms for a landing that spent 26 ms in uninterruptible I/O, which the known issues list. The test is unchanged.
