@@ -208,6 +208,14 @@ The marks are those of the tables above. A second number is the hot row's p99.9,
 - In runs 72, 77, 83 and 84, up to 14 transactions of a part lost their connection. The load closes one after 10 s. In run 71, customers got `40P01` seven times while they were 10 s behind during `large`. That cause was not examined.
 - A time limit ended runs 71 and 83 to 86 before the result of `large` was verified. The other runs verified every result.
 
+Runs 88 and 89 are of 2a697916, with the default deadlines. **Both failed in `credit`**, without a lock wait above 27 ms. Whether the commits since 51b9d55f contributed is unknown, because the two were not run alternately.
+In run 88, the credit and six of 120 small proposals did not land within their deadlines. Both verified every result.
+
+| Run | Writes/s | Steal time | Quiet | `hot-row` | `burst` | `credit` | `large` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 88 | 42,000 | 0.1, 0.2 | 9 | 17† | 20 | **119†** | 55 |
+| 89 | 42,000 | 0.0, 0.1 | 7 | 11 | 20 | **70** | 44 |
+
 ## What is still open
 
 - No load has five consecutive runs that keep P5.
